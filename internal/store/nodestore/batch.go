@@ -137,9 +137,9 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if latest := s.Latest(); latest != b.base {
 		return nil, fmt.Errorf("batch started at version %d, expected the latest version %d", b.base.version, latest.version)
 	}
-	writer := s.denseWriter
+	writer := s.writers.Load().dense
 	if s.prefersSparse() {
-		writer = s.sparseWriter
+		writer = s.writers.Load().sparse
 	}
 	// The largest start first, because the slowest tree decides when the commit ends.
 	trees := slices.SortedFunc(maps.Values(b.trees), func(a, b *BatchTree) int { return len(b.changes) - len(a.changes) })
@@ -232,6 +232,7 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 	next.version = base.version + 1
 	next.supersededBytes = base.supersededBytes + retiredBytes
 	s.latest.Store(next)
+	s.raiseLeafLimit()
 	s.cache.recordCommit(time.Now(), replacedBytes, s.recycler.getTurnoverBytes())
 	return next
 }

@@ -61,8 +61,13 @@ func (c *cache) getTargetBytes() int64 {
 func (c *cache) getExcessBytes() int64 { return c.getResidentBytes() - c.getTargetBytes() }
 
 // getExcessDeltaBytes returns the size of the deltas that should be merged, or at most 0. Deltas stay in memory with their stubs, so
-// once they crowd out the leaves, they are worth a read and a write each.
-func (c *cache) getExcessDeltaBytes() int64 { return c.deltaBytes.Load() - c.limitBytes/4 }
+// once they take a third of what the indexes leave of the cache, they are worth a read and a write each.
+func (c *cache) getExcessDeltaBytes() int64 {
+	return c.deltaBytes.Load() - max((c.getMaxUsedBytes()-c.getBaseIndexBytes())/3, c.limitBytes/16)
+}
+
+// getBaseIndexBytes returns the size of the latest indexes without their deltas.
+func (c *cache) getBaseIndexBytes() int64 { return c.indexBytes.Load() - c.deltaBytes.Load() }
 
 func (c *cache) evictIfNeeded() {
 	if c.getExcessBytes() > 0 {

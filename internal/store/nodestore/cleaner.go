@@ -63,7 +63,7 @@ func (c *cleaner) isBehind() bool {
 	return limit != 0 && c.countOtherWrites() > limit
 }
 
-// run cleans whenever records have been written, until ctx ends.
+// run cleans, and merges leaves, whenever records have been written, until ctx ends.
 func (c *cleaner) run(ctx context.Context) {
 	for {
 		var retry <-chan time.Time
@@ -72,7 +72,11 @@ func (c *cleaner) run(ctx context.Context) {
 		}
 		select {
 		case <-c.wake:
-			if err := c.removeGarbage(ctx, garbageRatio, c.getMinGarbageBytes()); err != nil && ctx.Err() == nil {
+			err := c.removeGarbage(ctx, garbageRatio, c.getMinGarbageBytes())
+			if err == nil {
+				err = c.store.merger.mergeIfNeeded(ctx)
+			}
+			if err != nil && ctx.Err() == nil {
 				c.store.options.Logger.Error("cleaning failed", "error", err)
 				engine.Sleep(ctx, retryDelay)
 			}

@@ -244,6 +244,7 @@ func TestConcurrentFaults(t *testing.T) {
 			"evict":      func(t *testing.T) { succeeded(t, evictLeaves(ctx, f.Store, int64(rand.IntN(20<<10)))) },
 			"prune":      func(t *testing.T) { succeeded(t, pruneLeaves(f.Store, nil)) },
 			"preload":    func(t *testing.T) { succeeded(t, f.Preload(ctx)) },
+			"merge":      func(t *testing.T) { succeeded(t, mergeLeaves(ctx, f.Store, 1+rand.IntN(3))) },
 		} {
 			group.Go(func() {
 				defer cancel()

@@ -17,12 +17,14 @@ import (
 // writer's place only to change the links.
 type evictor struct {
 	store *Store
-	// stepMutex is held for the whole of a step, and guards the next four fields.
+	// stepMutex is held for the whole of a step, and guards the next five fields.
 	stepMutex  sync.Mutex
 	policy     evictionPolicy
 	builder    fragment.Builder
 	allocator  slab.HeapCache
 	deltaSweep sweep
+	// reportedBytes is the count of written bytes at which the evictor last woke the cleaner.
+	reportedBytes int64
 	// evictionCount is the sum of the arguments of Store.recordEvictions.
 	evictionCount atomic.Int64
 	// isBlocked means that the last step could not write a leaf.
@@ -101,8 +103,18 @@ func (e *evictor) runStep(excessBytes int64, canWrite bool) (tickCount int, err 
 	}
 	err = s.writeRecords(updates, s.evictedStream)
 	s.applyUpdates(updates)
-	s.cleaner.wake.Send()
+	e.wakeCleanerIfDue()
 	return tickCount, err
+}
+
+// wakeCleanerIfDue wakes the cleaner once a sixteenth of the garbage that it always allows has been written. Each wake lists
+// all segments, and most steps write little or nothing.
+func (e *evictor) wakeCleanerIfDue() {
+	s := e.store
+	if writtenBytes := s.segments.GetStatistics().WrittenBytes; writtenBytes-e.reportedBytes > s.cleaner.getMinGarbageBytes()/16 {
+		e.reportedBytes = writtenBytes
+		s.cleaner.wake.Send()
+	}
 }
 
 // planEviction returns the update for a verdict other than keepLeaf, and about the size that it frees. The caller returns

@@ -68,7 +68,7 @@ func newLimits(leafEntryCount, leafBytes, fragmentEntryCount, partitionStubCount
 			Leaf:     node.SizeLimit{EntryCount: leafEntryCount, ByteCount: leafBytes},
 			Fragment: node.SizeLimit{EntryCount: fragmentEntryCount, ByteCount: leafBytes / 2},
 		},
-		PartitionStubCount: partitionStubCount, MergedDeltaBytes: 64,
+		MaxLeafBytes: 4 * leafBytes, PartitionStubCount: partitionStubCount, MergedDeltaBytes: 64,
 	}
 }
 
@@ -167,6 +167,20 @@ func (g generator) cleanSegments(t testing.TB, store *Store, divisor int) {
 	}
 	selected := slices.DeleteFunc(store.cleaner.listCandidates(), func(segmentState) bool { return g.IntN(divisor) != 0 })
 	requireNoError(t, store.cleaner.cleanSegments(t.Context(), selected))
+}
+
+// mergeLeaves makes a sweep that merges the leaves of store up to factor times their least limit.
+func mergeLeaves(ctx context.Context, store *Store, factor int) (err error) {
+	if err := store.cleaner.runLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer store.cleaner.runLock.Release(1)
+	limit := node.SizeLimit{EntryCount: factor * store.limits.Leaf.EntryCount, ByteCount: factor * store.limits.Leaf.ByteCount}
+	var position sweep
+	for isFinished := false; !isFinished && err == nil; {
+		isFinished, err = store.merger.runStep(&position, limit)
+	}
+	return err
 }
 
 // checkAccounting stops the background work of store and expires all but its latest snapshot. The memory in use, the size of the

@@ -194,10 +194,10 @@ func (c *linkChanges) replaceStub(tree *treeState, old *node.Stub, location segm
 	return stub
 }
 
-// findLink returns the link below root to the stub that has label.
+// findLink returns the link below root to the stub or the inner node that has label, if there is one.
 func findLink(root *node.Link, label trie.Label) *node.Link {
 	link := root
-	for subtree := link.Load(); subtree.GetType() == node.InnerType; subtree = link.Load() {
+	for subtree := link.Load(); subtree.GetType() == node.InnerType && int(subtree.GetInner().Bit) < label.Bits; subtree = link.Load() {
 		link = &subtree.GetInner().Children[trie.GetBit(label.Key, int(subtree.GetInner().Bit))]
 	}
 	return link

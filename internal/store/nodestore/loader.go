@@ -25,7 +25,7 @@ type Loader struct {
 
 // NewLoader creates a store in directory, which holds none.
 func NewLoader(directory string, options engine.Options) (*Loader, error) {
-	options = options.WithDefaults()
+	options = resolveOptions(options)
 	segments, err := openSegments(directory, options)
 	if err != nil {
 		return nil, err

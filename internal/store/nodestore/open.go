@@ -13,7 +13,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
-	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -21,7 +20,7 @@ import (
 // Open opens the store in directory at its last checkpoint, or creates an empty one. It reads and verifies the whole index,
 // and no leaf, unless it migrates a store of an earlier format.
 func Open(directory string, options engine.Options) (*Store, error) {
-	options = options.WithDefaults()
+	options = resolveOptions(options)
 	segments, err := openSegments(directory, options)
 	if err != nil {
 		return nil, err
@@ -36,14 +35,14 @@ func Open(directory string, options engine.Options) (*Store, error) {
 	}
 	s.cache.initialize(options.CacheBytes)
 	s.recycler.cache = &s.cache
-	s.denseWriter = nodetrie.NewWriter(s.cache.memory, nodetrie.Options{Limits: s.limits.Limits})
-	s.sparseWriter = nodetrie.NewWriter(s.cache.memory, nodetrie.Options{Limits: s.limits.Limits, AllowsSparse: true})
 	s.evictor.initialize(s)
 	s.cleaner = cleaner{store: s, wake: engine.NewSignal(), runLock: semaphore.NewWeighted(1), purgeLock: semaphore.NewWeighted(1)}
+	s.merger.store = s
 	if err := s.loadIndex(); err != nil {
 		s.cache.memory.Discard()
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), segments.Close())
 	}
+	s.raiseLeafLimit()
 	s.background, s.stopBackground = context.WithCancel(context.Background())
 	s.workers.Go(func() { s.evictor.run(s.background) })
 	s.workers.Go(func() { s.cleaner.run(s.background) })

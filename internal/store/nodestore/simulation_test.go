@@ -106,8 +106,8 @@ func (s *simulation) transfer() {
 	s.open()
 }
 
-// TestSimulationMatchesTheReference mixes commits, checkpoints of older snapshots, pruning, evictions, cleaning, expiry, crashes and
-// transfers, and reads old snapshots. Every limit and schedule must give the roots, results and proofs of the reference implementation.
+// TestSimulationMatchesTheReference mixes commits, checkpoints of older snapshots, pruning, evictions, cleaning, merges, expiry, crashes
+// and transfers, and reads old snapshots. Every limit and schedule must give the roots, results and proofs of the reference implementation.
 func TestSimulationMatchesTheReference(t *testing.T) {
 	counts := newPruningCounts(t, 20)
 	runSeeds(t, *simulationSeedCount, func(t *testing.T, g generator) {
@@ -125,6 +125,9 @@ func TestSimulationMatchesTheReference(t *testing.T) {
 			}
 			if g.IntN(5) == 0 {
 				g.cleanSegments(t, s.store, 1+g.IntN(3))
+			}
+			if g.IntN(8) == 0 {
+				requireNoError(t, mergeLeaves(t.Context(), s.store, 1+g.IntN(4)))
 			}
 			if g.IntN(4) == 0 {
 				s.expire()

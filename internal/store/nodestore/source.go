@@ -32,6 +32,8 @@ const (
 	prefetchRead
 	queryRead
 	backgroundRead
+	// mergeRead caches nothing, because the stub is about to be replaced.
+	mergeRead
 )
 
 var errCacheFull = errors.New("the cache has no space for the leaves")
@@ -85,7 +87,7 @@ func (s *source) getReaders() *engine.ReaderPool {
 		return store.executionReaders
 	case s.purpose == queryRead:
 		return store.proverReaders
-	case s.purpose == backgroundRead:
+	case s.purpose == backgroundRead || s.purpose == mergeRead:
 		return store.backgroundReaders
 	}
 	return store.commitReaders
@@ -94,7 +96,7 @@ func (s *source) getReaders() *engine.ReaderPool {
 // getMaxUsedBytes returns the size of all blocks up to which s caches leaves.
 func (s *source) getMaxUsedBytes() int64 {
 	switch cache := &s.snapshot.store.cache; {
-	case s.snapshot.view != nil:
+	case s.snapshot.view != nil || s.purpose == mergeRead:
 		return 0
 	case s.purpose == commitRead || s.purpose == sliceRead:
 		return math.MaxInt64

@@ -19,13 +19,14 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
-	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
 // Limits is the type of Options.EngineLimits. No hash depends on it.
 type Limits struct {
 	node.Limits
+	// MaxLeafBytes bounds the doubling of Leaf by selectLeafLimit.
+	MaxLeafBytes int
 	// PartitionStubCount bounds a partition of an index.
 	PartitionStubCount int
 	// MergedDeltaBytes is the length from which an eviction merges a delta into a new record.
@@ -35,7 +36,7 @@ type Limits struct {
 func getLimits(options engine.Options) Limits {
 	// The cache holds whole leaves, so a miss costs time and memory in proportion to their size. Leaves of twice this size halve
 	// the indexes, and take a quarter more CPU time; see journal/node-store.md.
-	defaults := Limits{Limits: node.GetDefaultLimits(), PartitionStubCount: 1024, MergedDeltaBytes: 512}
+	defaults := Limits{Limits: node.GetDefaultLimits(), MaxLeafBytes: 32 << 10, PartitionStubCount: 1024, MergedDeltaBytes: 512}
 	defaults.Leaf = node.SizeLimit{EntryCount: 128, ByteCount: 8 << 10}
 	limits, _ := options.EngineLimits.(Limits)
 	return cmp.Or(limits, defaults)
@@ -55,8 +56,8 @@ type Store struct {
 
 	latest atomic.Pointer[Snapshot]
 	// writerMutex is held for the whole of a commit, and for each change of the latest snapshot's links and locations.
-	writerMutex               sync.Mutex
-	denseWriter, sparseWriter *nodetrie.Writer
+	writerMutex sync.Mutex
+	writers     atomic.Pointer[writerSet]
 	// changeBuffers holds the idle *changeBuffers by tree name.
 	changeBuffers sync.Map
 
@@ -65,6 +66,7 @@ type Store struct {
 	space    segmentTable
 	evictor  evictor
 	cleaner  cleaner
+	merger   leafMerger
 	// background ends with stopBackground, and workers counts the goroutines that use it.
 	background     context.Context
 	stopBackground context.CancelFunc

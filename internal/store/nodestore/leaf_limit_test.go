@@ -1,0 +1,120 @@
+package nodestore
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+)
+
+func TestLeafLimitFollowsTheStateAndTheCache(t *testing.T) {
+	limits := newLimits(100, 10_000, 32, 1024)
+	for _, test := range []struct {
+		name           string
+		tree           engine.TreeSize
+		cacheBytes     int64
+		expectedFactor int
+	}{
+		{"ample cache", engine.TreeSize{EntryCount: 1e6, ByteCount: 3e7}, 10e6, 1},
+		{"many entries", engine.TreeSize{EntryCount: 1e6, ByteCount: 3e7}, 9e6, 2},
+		{"long entries", engine.TreeSize{EntryCount: 1e6, ByteCount: 3e8}, 10e6, 4},
+		{"entries above the limit", engine.TreeSize{EntryCount: 1e4, ByteCount: 1e10}, 10e6, 1},
+		{"no limit is enough", engine.TreeSize{EntryCount: 1e6, ByteCount: 3e7}, 1, 4},
+	} {
+		expected := node.SizeLimit{EntryCount: 100 * test.expectedFactor, ByteCount: 10_000 * test.expectedFactor}
+		if actual := limits.selectLeafLimit([]engine.TreeSize{test.tree}, test.cacheBytes); actual != expected {
+			t.Errorf("%s: limit is %+v, expected %+v", test.name, actual, expected)
+		}
+	}
+}
+
+// smallLeafCacheBytes is less than the index of numberCount entries with the leaves of newSmallLeafOptions.
+const smallLeafCacheBytes = 900 << 10
+
+func newSmallLeafOptions(cacheBytes int64) engine.Options {
+	return engine.Options{FS: vfs.NewMem(), CacheBytes: cacheBytes, SegmentBytes: 64 << 10, EngineLimits: newLimits(8, 2000, 8, 64)}
+}
+
+func checkIndexShare(t *testing.T, store *Store) {
+	t.Helper()
+	if actual, maxBytes := store.cache.getBaseIndexBytes(), getMaxIndexBytes(store.cache.limitBytes); actual > maxBytes {
+		t.Fatalf("the index has %d bytes, expected at most %d", actual, maxBytes)
+	}
+}
+
+// settleBackgroundWork makes checkpoints until the cleaner waits for none.
+func settleBackgroundWork(t *testing.T, store *Store) {
+	t.Helper()
+	for synctest.Wait(); store.NeedsCheckpoint(); synctest.Wait() {
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+	}
+}
+
+func TestIndexShrinksWithTheCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, options := newGenerator(1), newSmallLeafOptions(0)
+		store := openStore(t, options)
+		g.putNumbers(t, store, g.Perm(numberCount))
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		root, oldBytes := store.Latest().Root(), store.cache.indexBytes.Load()
+		if oldBytes <= smallLeafCacheBytes {
+			t.Fatalf("the first index has %d bytes, expected more than %d", oldBytes, smallLeafCacheBytes)
+		}
+		options.CacheBytes = smallLeafCacheBytes
+		store = reopenStore(t, store, options)
+		settleBackgroundWork(t, store)
+		checkIndexShare(t, store)
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		checkDisk(t, store)
+		checkAccounting(t, store)
+
+		options.CacheBytes = 0 // It merges nothing.
+		store = reopenStore(t, store, options)
+		if actual := store.cache.indexBytes.Load(); store.Latest().Root() != root || actual > oldBytes/2 {
+			t.Errorf("the saved index has root %x and %d bytes, expected %x and at most %d", store.Latest().Root(), actual, root, oldBytes/2)
+		}
+	})
+}
+
+func TestIndexOfAGrowingStateKeepsItsShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGenerator(1)
+		store := openStore(t, newSmallLeafOptions(smallLeafCacheBytes))
+		// Appends never return to an old leaf, so only a merge can enlarge that.
+		numbers := make([]int, 500)
+		for start := 0; start < numberCount; start += len(numbers) {
+			for index := range numbers {
+				numbers[index] = start + index
+			}
+			g.putNumbers(t, store, numbers)
+			settleBackgroundWork(t, store)
+		}
+		checkIndexShare(t, store)
+		checkAccounting(t, store)
+	})
+}
+
+// TestProofsDuringMerges replaces inner nodes by stubs in the snapshot that is being read.
+func TestProofsDuringMerges(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, g generator) {
+		options, expected := newSmallOptions(), g.DrawModel(1000)
+		options.EngineLimits = newLimits(1, 100, 1, 8)
+		store := loadStore(t, options, expected)
+		oldCount := store.cache.stubCount.Load()
+		for factor := 2; factor <= 64; factor *= 2 {
+			var group errgroup.Group
+			group.Go(func() error { return mergeLeaves(t.Context(), store, factor) })
+			g.checkSnapshot(t, store.Latest(), expected)
+			requireNoError(t, group.Wait())
+		}
+		if actual := store.cache.stubCount.Load(); actual > oldCount/2 {
+			t.Errorf("%d of %d stubs remain, expected at most half", actual, oldCount)
+		}
+		g.checkWritable(t, store, expected)
+		checkAccounting(t, store)
+	})
+}

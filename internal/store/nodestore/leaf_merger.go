@@ -1,0 +1,220 @@
+package nodestore
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// leafMerger shrinks indexes whose leaves were cut at a lower limit than the present one, because the state has grown, the cache
+// has shrunk, or a Loader has written them. It replaces each largest subtree of an index that is within the limit by one stub.
+//
+// That changes no hash, so a checkpoint may keep the old stubs until their segments are cleaned. It runs as a part of the cleaner,
+// and cleaner.runLock guards its fields.
+type leafMerger struct {
+	store    *Store
+	position sweep
+	// limit is that of the sweep, and isFinished means that the sweep has ended.
+	limit      node.SizeLimit
+	isFinished bool
+}
+
+// leafMerge is a subtree of an index, and the leaf that replaces it.
+type leafMerge struct {
+	tree  *treeState
+	stubs []*node.Stub
+	// content has no location until the record is written.
+	content node.StubContent
+}
+
+// mergeIfNeeded makes one step if the indexes exceed their share of the cache, and then wakes the cleaner for the next.
+func (m *leafMerger) mergeIfNeeded(ctx context.Context) error {
+	s := m.store
+	if s.cache.getBaseIndexBytes() <= getMaxIndexBytes(s.cache.limitBytes) {
+		return nil
+	}
+	if err := s.cleaner.runLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.cleaner.runLock.Release(1)
+	limit := s.writers.Load().leafLimit
+	if limit != m.limit {
+		*m = leafMerger{store: s, limit: limit}
+	}
+	// The old records take their space until that checkpoint, which wakes the cleaner.
+	if m.isFinished || limit == s.limits.Leaf || s.cleaner.hasMuchWaiting() {
+		return nil
+	}
+	defer s.cleaner.wake.Send()
+	position := m.position
+	isFinished, err := m.runStep(&position, limit)
+	if err == nil {
+		m.position = position
+		m.isFinished = isFinished
+	}
+	return err
+}
+
+// runStep merges the next leaves of a sweep. It skips a subtree that a commit changes meanwhile.
+func (m *leafMerger) runStep(position *sweep, limit node.SizeLimit) (isFinished bool, err error) {
+	s := m.store
+	s.cleaner.stepMutex.Lock()
+	defer s.cleaner.stepMutex.Unlock()
+	latest, pin, err := s.pinLatest()
+	if err != nil {
+		return false, err
+	}
+	defer pin.Release()
+	var merges []leafMerge
+	var skippedCount, byteCount int
+	isFinished = position.advance(latest, allTags, func(tree *treeState, stub *node.Stub) bool {
+		if skippedCount > 0 {
+			skippedCount--
+		} else if stubs := listMergeableStubs(tree.root.Load(), stub.GetLabel(), limit); len(stubs) > 1 {
+			merges = append(merges, leafMerge{tree: tree, stubs: stubs})
+			skippedCount = len(stubs) - 1 - slices.Index(stubs, stub)
+			byteCount += countLeafBytes(stubs)
+		}
+		return skippedCount > 0 || byteCount < maxStepBytes
+	})
+	var group errgroup.Group
+	group.SetLimit(2 * getBackgroundWorkerCount()) // Half of them wait for the disk.
+	const batchLength = 16
+	for batch := range slices.Chunk(merges, batchLength) {
+		group.Go(func() error { return m.writeRecords(latest, batch) })
+	}
+	err = s.recordError(group.Wait())
+	m.applyMerges(merges)
+	return isFinished, err
+}
+
+// listMergeableStubs returns the stubs of the largest subtree that is above label and within limit, or nil if no inner node is.
+func listMergeableStubs(subtree node.Reference, label trie.Label, limit node.SizeLimit) []*node.Stub {
+	for subtree.GetType() == node.InnerType {
+		inner := subtree.GetInner()
+		if inner.GetCount() <= uint64(limit.EntryCount) {
+			if stubs := listStubs(subtree); countLeafBytes(stubs) <= limit.ByteCount {
+				return stubs
+			}
+		}
+		subtree = inner.Children[trie.GetBit(label.Key, int(inner.Bit))].Load()
+	}
+	return nil
+}
+
+func countLeafBytes(stubs []*node.Stub) (byteCount int) {
+	for _, stub := range stubs {
+		byteCount += int(stub.ByteCount)
+	}
+	return byteCount
+}
+
+// writeRecords fills the content of each of merges, whose stubs are in the pinned snapshot.
+func (m *leafMerger) writeRecords(snapshot *Snapshot, merges []leafMerge) error {
+	for len(merges) > 0 {
+		count := 1
+		for count < len(merges) && merges[count].tree == merges[0].tree {
+			count++
+		}
+		if err := m.writeTreeRecords(snapshot, merges[0].tree.treeKey, merges[:count]); err != nil {
+			return err
+		}
+		merges = merges[count:]
+	}
+	return nil
+}
+
+func (m *leafMerger) writeTreeRecords(snapshot *Snapshot, tree treeKey, merges []leafMerge) error {
+	source, writer := takeSource(snapshot, tree, mergeRead), takeLeafWriter()
+	defer source.release()
+	defer writer.release()
+	var stubs []*node.Stub
+	for _, merge := range merges {
+		stubs = append(stubs, merge.stubs...)
+	}
+	leaves := make([]node.Reference, len(stubs))
+	if err := source.LoadSubtrees(stubs, leaves); err != nil {
+		return err
+	}
+	var allocator node.HeapAllocator
+	defer runtime.KeepAlive(&allocator)
+	for index := range merges {
+		merge := &merges[index]
+		subtree := joinLeaves(&allocator, tree.kind, merge.stubs, leaves)
+		leaves = leaves[len(merge.stubs):]
+		location, err := writer.writeSubtree(m.store.coldStream, tree.name, subtree)
+		if err != nil {
+			return err
+		}
+		merge.content = node.StubContent{
+			Digest: subtree.GetHeader().GetDigest(), Label: trie.Label{Key: merge.stubs[0].GetLabel().Key, Bits: int(subtree.GetInner().Bit)},
+			Location: location, ByteCount: uint32(countLeafBytes(merge.stubs)),
+		}
+	}
+	return nil
+}
+
+// joinLeaves returns the subtree that stubs form, with the element of leaves in place of each.
+func joinLeaves(allocator node.Allocator, kind trie.Kind, stubs []*node.Stub, leaves []node.Reference) node.Reference {
+	if len(stubs) == 1 {
+		return leaves[0]
+	}
+	key := stubs[0].GetLabel().Key
+	bit := trie.FindCritBit(key, stubs[len(stubs)-1].GetLabel().Key)
+	split := sort.Search(len(stubs), func(index int) bool { return trie.GetBit(stubs[index].GetLabel().Key, bit) == 1 })
+	left, right := joinLeaves(allocator, kind, stubs[:split], leaves), joinLeaves(allocator, kind, stubs[split:], leaves[split:])
+	return node.NewInner(allocator, kind, key, bit, left, right)
+}
+
+// applyMerges replaces, between two commits, each subtree of the latest trees that still has the hash of a written merge.
+func (m *leafMerger) applyMerges(merges []leafMerge) {
+	s := m.store
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	changes := linkChanges{store: s, latest: s.Latest()}
+	for index := range merges {
+		content, tree := &merges[index].content, changes.latest.trees[merges[index].tree.name]
+		if content.Location == 0 || tree == nil {
+			continue
+		}
+		if link := findLink(&tree.root, content.Label); link.Load().GetHeader().Hash == content.Digest.Hash {
+			changes.replaceIndexSubtree(tree, link, content)
+		}
+	}
+	s.recycler.retire(changes.retired, changes.orphans)
+}
+
+// replaceIndexSubtree replaces the target of link, which is in tree, by an uncached stub with content.
+func (c *linkChanges) replaceIndexSubtree(tree *treeState, link *node.Link, content *node.StubContent) {
+	content.Version = c.latest.version
+	old, stub := link.Load(), node.NewStub(c.store.cache.memory, content)
+	link.Store(stub.GetReference())
+	removed := listStubs(old)
+	c.store.cache.leaves.recordChanges(tree.treeKey, nil, removed)
+	c.store.accountStubs([]*node.Stub{stub}, removed, c.latest.version)
+	c.store.recordEvictions(1)
+	c.retireIndexSubtree(old)
+}
+
+// retireIndexSubtree is nodetrie.BlockList.AddSubtree for a subtree whose uncached leaves readers may still load.
+func (c *linkChanges) retireIndexSubtree(subtree node.Reference) {
+	c.retired.Add(subtree)
+	if subtree.GetType() == node.InnerType {
+		c.retireIndexSubtree(subtree.GetInner().Children[0].Load())
+		c.retireIndexSubtree(subtree.GetInner().Children[1].Load())
+		return
+	}
+	stub := subtree.GetStub()
+	c.retired.AddSubtree(stub.Pruned.Load())
+	if cached := stub.Subtree.Load(); cached != 0 {
+		c.retired.AddSubtree(cached)
+	} else {
+		c.orphans = append(c.orphans, stub)
+	}
+}
