@@ -45,7 +45,7 @@ func (s *shell) newCommand(line string, verbatim ...string) *exec.Cmd {
 	}
 	command := exec.CommandContext(s.t.Context(), clustertest.GetExecutable(s.t), append(arguments, verbatim...)...)
 	command.Dir = s.directory
-	command.Env = append(os.Environ(), "TMPDIR="+s.directory, "HOME="+s.directory, "XDG_CACHE_HOME="+s.directory)
+	command.Env = append(command.Environ(), "TMPDIR="+s.directory, "HOME="+s.directory, "XDG_CACHE_HOME="+s.directory)
 	return command
 }
 
