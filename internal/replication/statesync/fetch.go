@@ -56,7 +56,7 @@ type Fetcher struct {
 	// Roster, unless nil, allows the initial state while no peer has a certified one.
 	Roster *membership.Roster
 	Logger *slog.Logger
-	// MemoryBytes, unless 0, limits the chunks in progress, but not below two for each source.
+	// MemoryBytes, unless 0, is the size of the store's cache. It limits the chunks in progress, but not below two for each source.
 	MemoryBytes int64
 	// CheckPosition, unless nil, can refuse the offered state before any of it is written.
 	CheckPosition func(consensus.Position) error
@@ -89,7 +89,7 @@ func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (
 		return Result{}, err
 	}
 	f.Logger.Info("state sync started", "height", offered.metadata.Position.Height, "sources", sources, "chunks", len(offered.chunkRequests))
-	importer, err := offered.newImporter(directory)
+	importer, err := offered.newImporter(directory, f.MemoryBytes)
 	if err != nil {
 		return Result{}, err
 	}

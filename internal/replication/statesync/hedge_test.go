@@ -30,7 +30,7 @@ func measureChunkTransfer(t *testing.T, sourceCount int, waitForChunk func(ctx c
 			}
 			return serveFrom(source)(request)
 		}
-		importer, err := offered.newImporter(t.TempDir())
+		importer, err := offered.newImporter(t.TempDir(), 0)
 		requireNoError(t, err)
 		defer importer.Close()
 		start := time.Now()

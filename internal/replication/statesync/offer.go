@@ -80,6 +80,7 @@ func (o *offer) getRequestHeight() uint64 {
 	return o.metadata.Position.Height
 }
 
-func (o *offer) newImporter(directory string) (*store.Importer, error) {
-	return store.NewImporter(directory, store.Options{}, o.root, o.manifest)
+// newImporter takes the store.Options.CacheBytes with which the store will be opened, or 0 if that is not known.
+func (o *offer) newImporter(directory string, cacheBytes int64) (*store.Importer, error) {
+	return store.NewImporter(directory, store.Options{CacheBytes: cacheBytes}, o.root, o.manifest)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/state/extsort"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -48,6 +49,8 @@ type table struct {
 	pinTiers *extsort.Sorter
 	// awaitEmbedded and awaitPins fill those sorters on the first call, and wait for that on the others.
 	awaitEmbedded, awaitPins func() error
+	// readCount and readBytes describe the documents of the finished shards, replaced ones included.
+	readCount, readBytes atomic.Uint64
 }
 
 // derivation is one run of deriveTrees.
@@ -109,6 +112,9 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	if err := readers.Wait(); err != nil {
 		return 0, err
 	}
+	if options.onEstimate != nil {
+		options.onEstimate(d.estimateIndexSizes())
+	}
 	if err := d.resolveDeletedOwners(); err != nil {
 		return 0, err
 	}
@@ -121,6 +127,16 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	runTask(&builders, d.deriveDeletionJobs)
 	err := builders.Wait()
 	return d.documentCount.Load(), err
+}
+
+// estimateIndexSizes assumes that each index has the key and the body of each document. It omits pins and embedded counts.
+func (d *derivation) estimateIndexSizes() (sizes []store.TreeSize) {
+	for _, t := range d.tables {
+		for _, index := range t.Indexes {
+			sizes = append(sizes, store.TreeSize{Name: index.Tree, Kind: index.Kind, EntryCount: t.readCount.Load(), ByteCount: t.readBytes.Load()})
+		}
+	}
+	return sizes
 }
 
 // startPass waits until fewer passes run than there are cores, so that the memory of their writers and iterators does not grow with the
@@ -165,6 +181,7 @@ func (d *derivation) readShard(shardIndex int, shard Shard) error {
 		values   []schema.Value
 		key      []byte
 		sequence = uint64(shardIndex) << shardShift
+		sizes    = make([]store.TreeSize, len(d.tables))
 	)
 	for document, err := range shard {
 		if err != nil {
@@ -185,6 +202,8 @@ func (d *derivation) readShard(shardIndex int, shard Shard) error {
 		}
 		key, sequence = binary.BigEndian.AppendUint64(append(key[:0], document.Key...), sequence), sequence+1
 		writer.AddTo(collection.Number, key, document.Body)
+		sizes[collection.Number].EntryCount++
+		sizes[collection.Number].ByteCount += uint64(len(document.Key) + len(document.Body))
 		step.DocumentsRead++
 		step.EntriesEstimated += int64(len(collection.Indexes))
 		if step.DocumentsRead == progressInterval {
@@ -193,6 +212,10 @@ func (d *derivation) readShard(shardIndex int, shard Shard) error {
 			}
 			step = Progress{}
 		}
+	}
+	for number, t := range d.tables {
+		t.readCount.Add(sizes[number].EntryCount)
+		t.readBytes.Add(sizes[number].ByteCount)
 	}
 	return d.addProgress(step)
 }

@@ -47,9 +47,13 @@ type Options struct {
 	// SortBufferBytes is the size of one sort buffer, of which each core uses about three.
 	// 0 selects 16 MiB.
 	SortBufferBytes int
+	// CacheBytes is the store.Options.CacheBytes with which the store will be opened, or 0 if that is not known.
+	CacheBytes int64
 
 	// stored is set by Check.
 	stored TreeSource
+	// onEstimate is set by Load. It receives about the sizes of the indexes, before the first tree is derived.
+	onEstimate func([]store.TreeSize)
 }
 
 // Result describes a loaded state.
@@ -69,7 +73,9 @@ func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shar
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return Result{}, err
 	}
-	loader, err := store.NewLoader(directory, store.Options{})
+	var sizes []store.TreeSize
+	options.onEstimate = func(estimated []store.TreeSize) { sizes = estimated }
+	loader, err := store.NewLoader(directory, store.Options{CacheBytes: options.CacheBytes, EstimateTrees: func() []store.TreeSize { return sizes }})
 	if err != nil {
 		return Result{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/store/transfer"
@@ -24,8 +25,9 @@ type Tree struct {
 	Name string
 	Kind trie.Kind
 	// RootItem is the record list with the one item of the root page.
-	RootItem []byte
-	digest   trie.Digest
+	RootItem  []byte
+	digest    trie.Digest
+	byteCount uint64
 }
 
 // DecodeState decodes the metadata and the trees, which alias data.
@@ -45,9 +47,18 @@ func DecodeState(data []byte) (*State, error) {
 		if err := cmp.Or(list.Finish(), payload.Err()); err != nil {
 			return nil, fmt.Errorf("%w: root of tree %q: %w", segment.ErrCorrupt, tree.Name, err)
 		}
-		state.Trees = append(state.Trees, Tree{Name: tree.Name, Kind: tree.Kind, RootItem: tree.List, digest: root.Digest})
+		state.Trees = append(state.Trees, Tree{Name: tree.Name, Kind: tree.Kind, RootItem: tree.List, digest: root.Digest, byteCount: root.ByteCount})
 	}
 	return state, nil
+}
+
+// ListTrees returns the size of each tree.
+func (s *State) ListTrees() []engine.TreeSize {
+	sizes := make([]engine.TreeSize, len(s.Trees))
+	for index, tree := range s.Trees {
+		sizes[index] = engine.TreeSize{Name: tree.Name, Kind: tree.Kind, EntryCount: tree.digest.Count, ByteCount: tree.byteCount}
+	}
+	return sizes
 }
 
 // ComputeRoot returns the state root that the checkpoint has recorded.

@@ -24,6 +24,8 @@ func NewImporter(directory string, options engine.Options, root trie.Hash, manif
 	if err != nil {
 		return nil, err
 	}
+	sizes := transfer.SumTreeSizes(plans)
+	options.EstimateTrees = func() []engine.TreeSize { return sizes }
 	loader, err := NewLoader(directory, options)
 	if err != nil {
 		return nil, err

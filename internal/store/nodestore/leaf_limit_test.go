@@ -1,6 +1,7 @@
 package nodestore
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 
@@ -117,4 +118,35 @@ func TestProofsDuringMerges(t *testing.T) {
 		g.checkWritable(t, store, expected)
 		checkAccounting(t, store)
 	})
+}
+
+// TestCopiesHaveLeavesForTheirCache opens each store without CacheBytes, so that it merges nothing.
+func TestCopiesHaveLeavesForTheirCache(t *testing.T) {
+	fixture := newTransferFixture(t)
+	for name, writeStore := range map[string]func(options engine.Options) vfs.FS{
+		"import": func(options engine.Options) vfs.FS {
+			options.FS = vfs.NewMem()
+			importer := fixture.newImporter(t, options)
+			for index, chunk := range fixture.chunks {
+				requireNoError(t, importer.AddChunk(index, chunk))
+			}
+			requireNoError(t, errors.Join(importer.Finish(nil), importer.Close()))
+			return options.FS
+		},
+		"migration": func(options engine.Options) vfs.FS {
+			options.FS = copyRelease(t, "57db603")
+			segments, err := openSegments("store", resolveOptions(options))
+			requireNoError(t, err)
+			requireNoError(t, segments.Close())
+			return options.FS
+		},
+	} {
+		countStubs := func(cacheBytes int64) int64 {
+			disk := writeStore(engine.Options{CacheBytes: cacheBytes, EngineLimits: newLimits(1, 1000, 1, 8)})
+			return openStore(t, engine.Options{FS: disk}).cache.stubCount.Load()
+		}
+		if small, large := countStubs(1), countStubs(1<<30); small > large*3/4 {
+			t.Errorf("%s: %d stubs for a small cache and %d for a large one, expected at most three quarters", name, small, large)
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
+	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -17,6 +18,7 @@ import (
 // Loader builds a new store from sorted entries, in bounded memory. The store stays empty until Finish.
 type Loader struct {
 	segments    *segment.Set
+	options     engine.Options
 	limits      Limits
 	indexStream *segment.Stream
 	mutex       sync.Mutex // Guards trees.
@@ -37,7 +39,14 @@ func NewLoader(directory string, options engine.Options) (*Loader, error) {
 }
 
 func newLoader(segments *segment.Set, options engine.Options) *Loader {
-	return &Loader{segments: segments, limits: getLimits(options), indexStream: segments.NewStream(), trees: map[string]*TreeLoader{}}
+	return &Loader{segments: segments, options: options, limits: getLimits(options), indexStream: segments.NewStream(), trees: map[string]*TreeLoader{}}
+}
+
+func (l *Loader) selectLeafLimit() node.SizeLimit {
+	if l.options.EstimateTrees == nil {
+		return l.limits.Leaf
+	}
+	return l.limits.selectLeafLimit(l.options.EstimateTrees(), l.options.CacheBytes)
 }
 
 // TreeLoader receives the entries of one tree.
@@ -57,7 +66,7 @@ func (l *Loader) Tree(name string, kind trie.Kind) *TreeLoader {
 	defer l.mutex.Unlock()
 	if l.trees[name] == nil {
 		index := newIndexBuilder(name, kind, l.limits.PartitionStubCount, l.indexStream)
-		leaves := newLeafBuilder(name, kind, l.limits.Leaf, l.segments.NewStream(), index.addLeaf)
+		leaves := newLeafBuilder(name, kind, l.selectLeafLimit(), l.segments.NewStream(), index.addLeaf)
 		l.trees[name] = &TreeLoader{name: name, leaves: leaves, index: index, err: engine.CheckTree(name, kind)}
 	}
 	return l.trees[name]

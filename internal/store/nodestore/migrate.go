@@ -82,6 +82,7 @@ func (m *migration) replaceState(format int, state *formatv1.State, copyTrees fu
 	for _, info := range m.segments.ListSealed() {
 		oldSegments = append(oldSegments, info.Number)
 	}
+	m.options.EstimateTrees = state.ListTrees
 	loader := newLoader(m.segments, m.options)
 	if err := copyTrees(loader); err != nil {
 		return err

@@ -138,6 +138,21 @@ func PlanChunks(root trie.Hash, manifest []byte) ([]Plan, error) {
 	return plans, nil
 }
 
+// SumTreeSizes returns the size of each tree of the result of PlanChunks.
+func SumTreeSizes(plans []Plan) (sizes []engine.TreeSize) {
+	for _, plan := range plans {
+		if len(sizes) == 0 || sizes[len(sizes)-1].Name != plan.TreeName {
+			sizes = append(sizes, engine.TreeSize{Name: plan.TreeName, Kind: plan.Kind})
+		}
+		size := &sizes[len(sizes)-1]
+		for _, subtree := range plan.subtrees {
+			size.EntryCount += subtree.Count
+			size.ByteCount += subtree.ByteCount
+		}
+	}
+	return sizes
+}
+
 // countChunkSubtrees returns how many of the first subtrees fit in chunkBytes, and at least 1.
 func countChunkSubtrees(subtrees []Subtree, chunkBytes uint64) int {
 	byteCount := subtrees[0].ByteCount

@@ -80,6 +80,9 @@ func createGenesisState(ctx context.Context, directories []string, options InitO
 	start := time.Now()
 	onProgress, finishProgress := newLoadProgress(progress, "loading")
 	loadOptions := bulkload.Options{Metadata: (&checkpoint.Metadata{Position: position}).Encode(), StartsChangeStream: true, Now: start, OnProgress: onProgress}
+	if options.Settings.Memory != 0 { // The default depends on the host of each replica.
+		loadOptions.CacheBytes = options.Settings.WithDefaults().GetCacheBytes()
+	}
 	if options.IsSchemaInUse {
 		loadOptions.OnViolation = func(violation error) { printViolation(progress, violation) }
 	}
