@@ -21,7 +21,9 @@ var errIdle = os.ErrDeadlineExceeded
 type connection struct {
 	// http2Stream is set in place of socket, stream and tlsConnection.
 	http2Stream *http2Stream
-	socket      *socket
+	// http2 is set once the handshake has chosen that protocol.
+	http2  atomic.Pointer[http2Connection]
+	socket *socket
 	// stream is socket, or tlsConnection above records above socket.
 	stream        net.Conn
 	tlsConnection *tls.Conn
@@ -41,8 +43,8 @@ type connection struct {
 	// peer is the address of the other end, which may be a proxy, and client its prefix.
 	peer   netip.Addr
 	client netip.Prefix
-	// extraWeight is the memory that it takes beyond that of an HTTP/1.1 connection, in such connections. It does
-	// not change while the connection is in a connectionSet.
+	// extraWeight is the memory that it takes beyond that of an HTTP/1.1 connection, in such connections. It is -1
+	// for a stream that takes no share, and does not change while the connection is in a connectionSet.
 	extraWeight int
 	// isEvicted belongs to the connectionSet.
 	isEvicted bool
@@ -87,6 +89,11 @@ func (c *connection) markIdle(timeout time.Duration) {
 	c.idleDeadline.Store(now.Add(timeout).UnixNano())
 }
 
+func (c *connection) hasIdleTimedOut(now time.Time) bool {
+	deadline := c.idleDeadline.Load()
+	return deadline != 0 && deadline <= now.UnixNano()
+}
+
 // isBetweenRequests reports whether closing the connection would discard no handshake or request.
 func (c *connection) isBetweenRequests() bool {
 	return c.hasResponded.Load() && c.idleDeadline.Load() != 0
@@ -97,14 +104,28 @@ func (c *connection) beginClientWait() {
 	c.leaveLoop()
 	c.waitStart.Store(time.Now().UnixNano())
 	if c.http2Stream != nil {
-		c.http2Stream.parent.addBusyStreams(-1)
+		c.http2Stream.setBusy(false)
 	}
 }
 
 func (c *connection) endClientWait() {
 	c.waitStart.Store(0)
 	if c.http2Stream != nil {
-		c.http2Stream.parent.addBusyStreams(1)
+		c.http2Stream.setBusy(true)
+	}
+}
+
+// waitForSignal returns nil once it has received from signals.
+func waitForSignal(ctx context.Context, signals <-chan struct{}, deadline time.Time) error {
+	timer := time.NewTimer(time.Until(deadline))
+	defer timer.Stop()
+	select {
+	case <-signals:
+		return nil
+	case <-ctx.Done():
+		return net.ErrClosed
+	case <-timer.C:
+		return os.ErrDeadlineExceeded
 	}
 }
 
@@ -113,7 +134,7 @@ func (c *connection) getWeight() int { return 1 + c.extraWeight }
 // extendReadDeadline ignores an error, which fails the next read too.
 func (c *connection) extendReadDeadline(deadline time.Time) {
 	if c.http2Stream != nil {
-		_ = c.http2Stream.controller.SetReadDeadline(deadline)
+		c.http2Stream.readDeadline = deadline
 	} else {
 		_ = c.socket.SetDeadline(deadline)
 	}
@@ -139,10 +160,13 @@ func (c *connection) appendRecords(output *[]byte, parts ...[]byte) (err error) 
 
 // abort makes the owner's reads, writes and waits fail. It does not block.
 func (c *connection) abort() {
-	// The socket is first, so that the owner cannot send the client a refusal that blames the request.
-	if c.http2Stream == nil {
-		c.socket.shutDown()
+	if c.http2Stream != nil {
+		c.cancel()
+		go c.http2Stream.reset()
+		return
 	}
+	// The socket is first, so that the owner cannot send the client a refusal that blames the request.
+	c.socket.shutDown()
 	c.cancel()
 }
 
@@ -230,8 +254,5 @@ func (s *connectionSet) abortAll(matches func(*connection) bool) {
 
 // abortIdle aborts the connections that have no request and whose idleDeadline is not after now.
 func (s *connectionSet) abortIdle(now time.Time) {
-	s.abortAll(func(c *connection) bool {
-		deadline := c.idleDeadline.Load()
-		return deadline != 0 && deadline <= now.UnixNano()
-	})
+	s.abortAll(func(c *connection) bool { return c.hasIdleTimedOut(now) })
 }

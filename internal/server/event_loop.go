@@ -43,7 +43,7 @@ type eventLoop struct {
 
 // loopHandler is what an eventLoop calls. The connection's worker is set in both of the first two methods.
 type loopHandler interface {
-	// serveConnection takes over a connection that was idle and may have input.
+	// serveConnection takes over a connection that was idle and may have input, or a stream that has started.
 	serveConnection(*connection)
 	// answerRead takes over a queued read. Unless that has timed out, it calls eventLoop.finishRead.
 	answerRead(r *request, hasTimedOut bool)

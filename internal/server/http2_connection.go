@@ -1,200 +1,170 @@
 package server
 
 import (
-	"context"
-	"crypto/tls"
-	"errors"
-	"log/slog"
-	"net"
-	"net/http"
+	"encoding/binary"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
-// This file hands the connections that have negotiated HTTP/2 to net/http. See journal/http2-server.md.
+// The files http2_*.go serve HTTP/2 in the event loop. See journal/http2-server.md.
 
 const (
-	http2Protocol = "h2"
-	// http2ConnectionWeight is the memory of an idle connection, in HTTP/1.1 connections.
-	http2ConnectionWeight = 4
 	// maxStreamCount is for each connection, and above what browsers use. A client with more calls opens another.
 	maxStreamCount = 256
-	// streamWindowBytes lets the largest body arrive in 16 round trips. The connection's window is larger, so that
-	// the uploads that wait for memory do not block the bodies of other streams.
+	// streamWindowBytes lets the largest body arrive in 16 round trips. The connection's window is renewed as frames
+	// arrive, so the uploads that wait for memory do not block the bodies of other streams.
 	streamWindowBytes     = 256 << 10
 	connectionWindowBytes = 4 * streamWindowBytes
-	// maxReadFrameBytes is the least that the protocol allows. Each connection keeps a buffer of that size.
-	maxReadFrameBytes = 16 << 10
-	// maxCorkDelay bounds the time for which records wait for the end of their response, as under flow control.
-	maxCorkDelay = time.Millisecond
+	// The protocol defines these three. Every peer accepts frames of maxFrameBytes, which is also the replica's limit.
+	initialWindowBytes = 1<<16 - 1
+	headerTableBytes   = 4 << 10
+	maxFrameBytes      = 16 << 10
+	// closeDelay is the time that a client gets to close its connection after GOAWAY and the last response. Closing a
+	// socket that still receives frames resets it, which can destroy that response.
+	closeDelay = time.Second
 )
 
-// http2Server is an http.Server, and the net.Listener from which it accepts connections after their handshakes.
-type http2Server struct {
-	server   http.Server
-	accepted chan net.Conn
-	stopped  context.Context
-	cancel   context.CancelFunc
-}
-
-// http2ConnectionKey is the context key of a request's *http2Connection.
-type http2ConnectionKey struct{}
-
-func newHTTP2Server(handler http.HandlerFunc, logger *slog.Logger) *http2Server {
-	h := &http2Server{accepted: make(chan net.Conn), server: http.Server{
-		Handler: handler, ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: smallBodyBytes,
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams: maxStreamCount, MaxReadFrameSize: maxReadFrameBytes, WriteByteTimeout: writeTimeout,
-			MaxReceiveBufferPerStream: streamWindowBytes, MaxReceiveBufferPerConnection: connectionWindowBytes,
-		},
-		ConnContext: func(ctx context.Context, accepted net.Conn) context.Context {
-			return context.WithValue(ctx, http2ConnectionKey{}, accepted.(*tls.Conn).NetConn().(*recordBuffer).Conn)
-		},
-	}}
-	h.stopped, h.cancel = context.WithCancel(context.Background())
-	return h
-}
-
-func (h *http2Server) serve() error {
-	if err := h.server.Serve(h); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
-}
-
-// stop sends GOAWAY on every connection, which closes after its open streams. It does not wait for that.
-func (h *http2Server) stop() {
-	ended, cancel := context.WithCancel(context.Background())
-	cancel()
-	_ = h.server.Shutdown(ended) // The error only says that connections are still open.
-}
-
-// Accept implements net.Listener.
-func (h *http2Server) Accept() (net.Conn, error) {
-	select {
-	case accepted := <-h.accepted:
-		return accepted, nil
-	case <-h.stopped.Done():
-		return nil, net.ErrClosed
-	}
-}
-
-// Close implements net.Listener.
-func (h *http2Server) Close() error {
-	h.cancel()
-	return nil
-}
-
-// Addr implements net.Listener.
-func (h *http2Server) Addr() net.Addr { return &net.TCPAddr{} }
-
-// openHTTP2Connection takes over c after its handshake. c stays in the set of connections until its context ends.
-func (s *server) openHTTP2Connection(c *connection) {
-	s.connections.remove(c)
-	socket, err := c.socket.moveToRuntime()
-	if err != nil {
-		s.logger.Debug("a client connection was dropped", "error", err)
-		c.cancel()
-		return
-	}
-	if c.ctx.Err() != nil || !s.limit.admit(time.Now(), c.client) {
-		c.cancel()
-		socket.Close()
-		return
-	}
-	c.records.Conn = newHTTP2Connection(socket, c)
-	c.extraWeight = http2ConnectionWeight - 1
-	c.idleDeadline.Store(0) // net/http has the timeout.
-	s.connections.add(c)
-	context.AfterFunc(c.ctx, func() {
-		socket.Close()
-		s.connections.remove(c)
-	})
-	select {
-	case s.http2.accepted <- c.tlsConnection:
-	case <-s.http2.stopped.Done():
-		c.cancel()
-	}
-}
-
-// http2Connection is the TCP connection below the TLS of an HTTP/2 client.
+// http2Connection is the state of a connection that has negotiated HTTP/2. Without a blocked transfer it has no goroutine
+// and no buffer, so it takes about the memory of an HTTP/1.1 connection.
 //
-// net/http makes a system call for the headers of a response, for each 16 KiB of its body, and for its end. So a stream
-// corks the connection while it writes, and the end of the response sends all records with one call.
+// Invariants:
+//   - The owner of the socket reads the frames, and passes each stream on. So no request blocks the connection.
+//   - Any goroutine may write frames while it holds mutex, and flushes them before it unlocks. Neither step waits.
+//   - A holder of mutex may lock the connectionSet. So abort, which is called under that lock, never takes mutex.
+//   - The connection's share of max_connections covers one request, as in HTTP/1.1. It stays in the connectionSet
+//     until that request has ended.
 type http2Connection struct {
-	net.Conn
-	owner    *connection
-	isCorked atomic.Bool
+	server  *server
+	owner   *connection
+	input   http2Input
+	records recordQueue
 
-	// writeMutex guards pending, which is nil or from recordBuffers, and is held during a write.
-	writeMutex sync.Mutex
-	pending    *[]byte
-	flushTimer *time.Timer
-
-	// busyMutex guards the number of streams that are open and do not wait for the client.
-	busyMutex       sync.Mutex
+	mutex sync.Mutex
+	// streams holds those that are neither answered nor reset. busyStreamCount of them do not wait for the client.
+	streams         map[uint32]*http2Stream
 	busyStreamCount int
+	lastStreamID    uint32
+	// coveredStream is nil, or the stream that the connection's share covers.
+	coveredStream *http2Stream
+	// sendWindow limits the bytes of DATA frames on the connection. Each stream starts with initialStreamWindow.
+	sendWindow, initialStreamWindow int64
+	// receivedBytes of DATA frames have arrived since the last WINDOW_UPDATE of the connection.
+	receivedBytes uint32
+	// isBlocked means that sendBacklog is running. backlog holds the records that it has not taken yet.
+	isBlocked bool
+	backlog   []byte
+	// isGoingAway means that GOAWAY has been written. closeTimer is set once no response remains after that.
+	isGoingAway, isClosed bool
+	closeTimer            *time.Timer
 }
 
-func newHTTP2Connection(socket net.Conn, owner *connection) *http2Connection {
-	c := &http2Connection{Conn: socket, owner: owner}
-	c.flushTimer = time.AfterFunc(maxCorkDelay, func() {
-		c.writeMutex.Lock()
-		defer c.writeMutex.Unlock()
-		if c.pending != nil && c.flush() != nil {
-			owner.abort()
+// openHTTP2Connection takes over c after its handshake.
+func (s *server) openHTTP2Connection(c *connection) {
+	h := &http2Connection{
+		server: s, owner: c, input: newHTTP2Input(), records: recordQueue{Conn: c.socket},
+		streams: map[uint32]*http2Stream{}, sendWindow: initialWindowBytes, initialStreamWindow: initialWindowBytes,
+	}
+	c.records.Conn, c.socket.isIdle = &h.records, true
+	var settings []byte
+	for _, setting := range []http2.Setting{{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount}, {ID: http2.SettingInitialWindowSize, Val: streamWindowBytes}} {
+		settings = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(settings, uint16(setting.ID)), setting.Val)
+	}
+	h.mutex.Lock()
+	h.writeFrame(http2.FrameSettings, 0, 0, settings)
+	h.writeIntegerFrame(http2.FrameWindowUpdate, 0, connectionWindowBytes-initialWindowBytes)
+	c.http2.Store(h)
+	h.flushAndUnlock()
+	h.readFrames()
+}
+
+// flushAndUnlock ends every change of the connection's state.
+func (h *http2Connection) flushAndUnlock() {
+	defer h.mutex.Unlock()
+	if !h.isClosed {
+		h.flush()
+		h.updateWaitState()
+	}
+}
+
+// updateWaitState needs the mutex. The connection waits for its client, and so can be replaced, while no stream is busy.
+func (h *http2Connection) updateWaitState() {
+	c := h.owner
+	if h.busyStreamCount > 0 {
+		c.waitStart.Store(0)
+	} else if c.waitStart.Load() == 0 {
+		c.waitStart.Store(time.Now().UnixNano())
+	}
+	isIdle := len(h.streams) == 0 && !h.isBlocked
+	if !isIdle || h.isGoingAway {
+		c.idleDeadline.Store(0)
+	} else if c.idleDeadline.Load() == 0 {
+		c.markIdle(idleTimeout)
+	}
+	if isIdle && h.isGoingAway && h.closeTimer == nil {
+		h.closeTimer = time.AfterFunc(closeDelay, c.abort)
+	}
+}
+
+// writeGoAway needs the mutex. The open streams continue, and later ones are ignored.
+func (h *http2Connection) writeGoAway(code http2.ErrCode) {
+	if !h.isGoingAway {
+		h.isGoingAway = true
+		h.writeIntegerFrame(http2.FrameGoAway, 0, h.lastStreamID, uint32(code))
+	}
+}
+
+// stop closes the connection after its open streams. It does not wait for that.
+func (h *http2Connection) stop() {
+	h.mutex.Lock()
+	defer h.flushAndUnlock()
+	h.writeGoAway(http2.ErrCodeNo)
+}
+
+// checkTimeouts stops an idle connection, and starts the streams whose small bodies are overdue, which refuses them.
+func (h *http2Connection) checkTimeouts(now time.Time) {
+	h.mutex.Lock()
+	defer h.flushAndUnlock()
+	if h.owner.hasIdleTimedOut(now) {
+		h.writeGoAway(http2.ErrCodeNo)
+	}
+	for _, stream := range h.streams {
+		if !stream.isStarted && now.After(stream.readDeadline) {
+			stream.start(nil)
 		}
-	})
-	return c
+	}
 }
 
-// Write implements net.Conn.
-func (c *http2Connection) Write(record []byte) (int, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	isCorked := c.isCorked.Load()
-	if c.pending == nil {
-		if !isCorked {
-			return c.Conn.Write(record)
+// notifyStreams needs the mutex.
+func (h *http2Connection) notifyStreams() {
+	for _, stream := range h.streams {
+		stream.notify()
+	}
+}
+
+// close is for the owner of the socket.
+func (h *http2Connection) close() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, stream := range h.streams {
+		stream.close()
+	}
+	h.isClosed = true
+	h.owner.close()
+	if h.coveredStream == nil {
+		h.server.connections.remove(h.owner)
+	}
+}
+
+// listHTTP2Connections omits those that are still in their handshakes.
+func (s *connectionSet) listHTTP2Connections() (listed []*http2Connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		if h := c.http2.Load(); h != nil {
+			listed = append(listed, h)
 		}
-		c.pending = recordBuffers.Get().(*[]byte)
-		*c.pending = (*c.pending)[:0]
-		c.flushTimer.Reset(maxCorkDelay)
 	}
-	*c.pending = append(*c.pending, record...)
-	if isCorked && len(*c.pending) < transferChunkBytes {
-		return len(record), nil
-	}
-	c.flushTimer.Stop()
-	if err := c.flush(); err != nil {
-		return 0, err
-	}
-	return len(record), nil
-}
-
-// flush needs writeMutex.
-func (c *http2Connection) flush() error {
-	_, err := c.Conn.Write(*c.pending)
-	recordBuffers.Put(c.pending)
-	c.pending = nil
-	return err
-}
-
-// Close implements net.Conn.
-func (c *http2Connection) Close() error {
-	c.owner.cancel()
-	return nil
-}
-
-// addBusyStreams makes the connection count as waiting for its client while no stream is busy, so that it can be replaced.
-func (c *http2Connection) addBusyStreams(count int) {
-	c.busyMutex.Lock()
-	defer c.busyMutex.Unlock()
-	if c.busyStreamCount += count; c.busyStreamCount == 0 {
-		c.owner.waitStart.Store(time.Now().UnixNano())
-	} else {
-		c.owner.waitStart.Store(0)
-	}
+	return listed
 }

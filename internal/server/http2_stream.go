@@ -3,210 +3,299 @@ package server
 import (
 	"context"
 	"io"
-	"math/bits"
-	"net/http"
-	"slices"
+	"net"
 	"strconv"
-	"sync"
-	"sync/atomic"
+	"strings"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
-const (
-	// http2StreamWeight is the memory of a stream with a small body, in HTTP/1.1 connections.
-	http2StreamWeight = 2
-	// Each frame costs a goroutine, and each connection keeps a buffer of the size of its largest frame. With its header, a
-	// frame of maxWrittenFrameBytes fits in 32 KiB. A browser accepts only half of that.
-	maxWrittenFrameBytes = 32_000
-)
-
-// http2Stream joins a handler of net/http to the stages of a request, which may end on any goroutine.
+// http2Stream is a request on an http2Connection, whose mutex guards it.
 //
 // Invariants:
-//   - Only the handler's goroutine reads the body and writes the response, so no worker waits for net/http.
-//   - The handler of a queued or parked read returns as soon as its stream is reset, because net/http counts it against
-//     maxStreamCount. The request stays in the set of connections until its last stage has ended, so resets admit no further work.
+//   - A request with a small body starts once that is complete, so it needs no goroutine to wait for it.
+//   - A started request keeps its share of max_connections until its last stage, so resets admit no further work.
 type http2Stream struct {
 	connection connection
 	parent     *http2Connection
-	writer     http.ResponseWriter
-	controller *http.ResponseController
-	body       io.Reader
-	// hasResponse is closed when the last stage has ended.
-	hasResponse chan struct{}
-	// isHalfReleased is set by the first of the handler and the last stage to finish. The second releases the request.
-	isHalfReleased atomic.Bool
+	id         uint32
+	// request belongs to the stages once isStarted is set. headerErr is the refusal of its header, or nil.
+	request   *request
+	headerErr error
+	// isClosed means that the stream is answered or reset, and isReleased that it has no share of max_connections.
+	isStarted, isBusy, isClosed, isReleased bool
+	// changes wakes the request when input arrives, or when it may be able to send.
+	changes chan struct{}
+
+	// input[inputStart:] is the unread part of the body. receivedBytes of it have arrived, and contentLength are declared.
+	input                        []byte
+	inputStart                   int
+	receivedBytes, contentLength int
+	hasInputEnded                bool
+	// consumedBytes have been read since the last WINDOW_UPDATE of the stream.
+	consumedBytes int
+	readDeadline  time.Time
+
+	// sendWindowOffset is the stream's window minus the initial one, which the client may change.
+	sendWindowOffset int64
+	hasSentHeader    bool
+	// responseBytes is the content length of the response. unsentBytes of its body remain.
+	responseBytes, unsentBytes int
 }
 
-// serveHTTP2Stream resets a stream beyond the limit of connections. A refusal could wait for the client.
-func (s *server) serveHTTP2Stream(writer http.ResponseWriter, incoming *http.Request) {
-	parent := incoming.Context().Value(http2ConnectionKey{}).(*http2Connection)
-	parent.addBusyStreams(1)
-	defer parent.addBusyStreams(-1)
-	arrival := time.Now()
-	if !s.limit.admitStream(arrival, parent.owner.client) {
-		panic(http.ErrAbortHandler)
+// openStream needs the mutex. It resets a stream beyond a limit, because a refusal could wait for the client.
+func (h *http2Connection) openStream(frame *http2.MetaHeadersFrame) {
+	contentLength, isValid := getContentLength(frame)
+	if !isValid || frame.PseudoValue("method") == "" || frame.PseudoValue("path") == "" && !frame.Truncated {
+		h.resetStream(frame.StreamID, http2.ErrCodeProtocol)
+		return
 	}
-	stream := &http2Stream{parent: parent, writer: writer, controller: http.NewResponseController(writer), body: incoming.Body, hasResponse: make(chan struct{})}
+	if len(h.streams) == maxStreamCount {
+		h.resetStream(frame.StreamID, http2.ErrCodeRefusedStream)
+		return
+	}
+	arrival := time.Now()
+	stream := &http2Stream{parent: h, id: frame.StreamID, contentLength: contentLength, readDeadline: arrival.Add(readTimeout), changes: make(chan struct{}, 1)}
 	c := &stream.connection
 	c.http2Stream, c.beforeWait = stream, c.leaveLoop
-	c.peer, c.client = parent.owner.peer, parent.owner.client
-	c.extraWeight = getStreamWeight(incoming.ContentLength) - 1
-	c.ctx, c.cancel = context.WithCancel(incoming.Context())
-	defer c.cancel()
-	s.connections.add(c)
-	defer stream.resetOnAbort(incoming.Context())()
-
+	c.peer, c.client = h.owner.peer, h.owner.client
+	c.waitStart.Store(arrival.UnixNano())
+	if !stream.acquireShare(arrival) {
+		// Clients repeat a REFUSED_STREAM on the same connection, where they should try another replica.
+		h.resetStream(stream.id, http2.ErrCodeEnhanceYourCalm)
+		return
+	}
+	h.streams[stream.id] = stream
 	r := acquireRequest(c)
-	defer s.releaseStream(r)
 	r.reader.Reset(stream)
 	r.arrival = arrival
-	s.dispatchRequest(r, r.copyHeader(incoming))
-	select {
-	case <-stream.hasResponse:
-	case <-c.ctx.Done():
-		panic(http.ErrAbortHandler)
+	stream.request, stream.headerErr = r, r.copyHeader(frame, contentLength)
+	if frame.StreamEnded() {
+		stream.receiveData(nil, true)
+		return
 	}
-	if s.isDraining.Load() {
-		r.response.addHeader("Connection", "close") // net/http sends GOAWAY instead.
+	if r.expectsContinue() {
+		r.header.Del("Expect")
+		stream.writeContinue()
 	}
-	if stream.writeResponse(&r.response) != nil {
-		panic(http.ErrAbortHandler)
+	if contentLength == unknownLength || contentLength > smallBodyBytes || stream.headerErr != nil {
+		stream.start(h.owner.worker)
 	}
 }
 
-// getStreamWeight includes what net/http buffers of a body while the request waits for its reservation.
-func getStreamWeight(bodyBytes int64) int {
-	if bodyBytes == unknownLength {
-		bodyBytes = streamWindowBytes
+// getContentLength returns unknownLength for a body that declares none.
+func getContentLength(frame *http2.MetaHeadersFrame) (length int, isValid bool) {
+	for _, field := range frame.RegularFields() {
+		if field.Name == "content-length" {
+			parsed, err := strconv.ParseUint(field.Value, 10, strconv.IntSize-1)
+			return int(parsed), err == nil
+		}
 	}
-	return http2StreamWeight + int(min(bodyBytes, streamWindowBytes)/config.ConnectionBytes)
+	if frame.StreamEnded() {
+		return 0, true
+	}
+	return unknownLength, true
 }
 
 // copyHeader takes the place of readHeader.
-func (r *request) copyHeader(incoming *http.Request) error {
+func (r *request) copyHeader(frame *http2.MetaHeadersFrame, contentLength int) error {
 	r.header.Reset()
-	r.header.SetMethod(incoming.Method)
-	for name, values := range incoming.Header {
-		for _, value := range values {
-			r.header.Add(name, value)
+	r.header.SetMethod(frame.PseudoValue("method"))
+	headerBytes := 0
+	for _, field := range frame.Fields {
+		if headerBytes += len(field.Name) + len(field.Value) + len(": \r\n"); headerBytes > smallBodyBytes || frame.Truncated {
+			return errLargeHeader
+		}
+		if !strings.HasPrefix(field.Name, ":") {
+			r.header.Add(field.Name, field.Value)
 		}
 	}
-	r.header.SetContentLength(int(incoming.ContentLength))
-	if r.uri.Parse(nil, []byte(incoming.RequestURI)) != nil {
+	r.header.SetContentLength(contentLength)
+	if r.uri.Parse(nil, []byte(frame.PseudoValue("path"))) != nil {
 		return api.Refusef(api.BadRequest, "the path is not valid")
 	}
 	return nil
 }
 
-// resetOnAbort ends the handler's reads and writes when the stream is aborted. streamCtx ends once net/http has closed
-// it. The handler must call the result before it returns.
-func (h *http2Stream) resetOnAbort(streamCtx context.Context) (stop func()) {
-	isReset := make(chan struct{})
-	stopReset := context.AfterFunc(h.connection.ctx, func() {
-		if past := time.Unix(1, 0); streamCtx.Err() == nil {
-			_, _ = h.controller.SetWriteDeadline(past), h.controller.SetReadDeadline(past) // HTTP/2 supports both.
+// resetStream needs the mutex.
+func (h *http2Connection) resetStream(streamID uint32, code http2.ErrCode) {
+	h.writeIntegerFrame(http2.FrameRSTStream, streamID, uint32(code))
+	if stream := h.streams[streamID]; stream != nil {
+		stream.close()
+	}
+}
+
+// getInputCapacity returns the most that the client may send of the body before the request reads any.
+func (h *http2Stream) getInputCapacity() int {
+	if h.contentLength == unknownLength {
+		return streamWindowBytes
+	}
+	return min(h.contentLength, streamWindowBytes)
+}
+
+// acquireShare needs the mutex. A stream counts as one connection unless its parent covers it, and its input in addition.
+func (h *http2Stream) acquireShare(now time.Time) (isAdmitted bool) {
+	c, parent := &h.connection, h.parent
+	isCovered := parent.coveredStream == nil
+	if c.extraWeight = h.getInputCapacity() / config.ConnectionBytes; isCovered {
+		c.extraWeight--
+	}
+	if c.getWeight() > 0 && !parent.server.limit.admitStream(now, c.client) {
+		return false
+	}
+	c.ctx, c.cancel = context.WithCancel(parent.owner.ctx)
+	if c.getWeight() > 0 {
+		parent.server.connections.add(c)
+	}
+	if isCovered {
+		parent.coveredStream = h
+	}
+	return true
+}
+
+// releaseShare needs the mutex, and may be repeated.
+func (h *http2Stream) releaseShare() {
+	parent := h.parent
+	if h.isReleased {
+		return
+	}
+	if h.isReleased = true; h.connection.getWeight() > 0 {
+		parent.server.connections.remove(&h.connection)
+	}
+	if parent.coveredStream == h {
+		if parent.coveredStream = nil; parent.isClosed {
+			parent.server.connections.remove(parent.owner)
 		}
-		close(isReset)
-		// The reset waits behind the frames before it, and until then a response holds memory that it has had to give up.
-		select {
-		case <-streamCtx.Done():
-		case <-time.After(stallTimeout):
-			h.parent.owner.abort()
-		}
-	})
-	return func() {
-		if !stopReset() {
-			<-isReset
-		}
+	}
+}
+
+// start needs the mutex. It passes the request to current, which is the caller's worker, or else to a new goroutine.
+func (h *http2Stream) start(current *worker) {
+	h.isStarted = true
+	h.connection.waitStart.Store(0)
+	h.setBusyLocked(true)
+	if current != nil {
+		current.ready = append(current.ready, &h.connection)
+	} else {
+		go h.parent.server.serveConnection(&h.connection)
+	}
+}
+
+// close needs the mutex. It ends the waits of a started request, which then goes to its last stage.
+func (h *http2Stream) close() {
+	h.setBusyLocked(false)
+	h.isClosed, h.input, h.inputStart = true, nil, 0
+	delete(h.parent.streams, h.id)
+	h.connection.cancel()
+	if !h.isStarted {
+		h.request.release()
+		h.releaseShare()
+	}
+}
+
+// reset accepts a closed stream.
+func (h *http2Stream) reset() {
+	h.parent.mutex.Lock()
+	defer h.parent.flushAndUnlock()
+	if !h.isClosed {
+		h.parent.resetStream(h.id, http2.ErrCodeInternal)
+	}
+}
+
+func (h *http2Stream) setBusy(isBusy bool) {
+	h.parent.mutex.Lock()
+	defer h.parent.flushAndUnlock()
+	h.setBusyLocked(isBusy)
+}
+
+func (h *http2Stream) setBusyLocked(isBusy bool) {
+	if h.isClosed || h.isBusy == isBusy {
+		return
+	}
+	if h.isBusy = isBusy; isBusy {
+		h.parent.busyStreamCount++
+	} else {
+		h.parent.busyStreamCount--
+	}
+}
+
+func (h *http2Stream) notify() {
+	select {
+	case h.changes <- struct{}{}:
+	default:
+	}
+}
+
+// waitForChange may return without one.
+func (h *http2Stream) waitForChange(deadline time.Time) error {
+	h.connection.beginClientWait()
+	defer h.connection.endClientWait()
+	return waitForSignal(h.connection.ctx, h.changes, deadline)
+}
+
+// receiveData needs the mutex, and is for the owner of the socket.
+func (h *http2Stream) receiveData(data []byte, isLast bool) {
+	h.receivedBytes += len(data)
+	hasWrongLength := h.contentLength != unknownLength && (h.receivedBytes > h.contentLength || isLast && h.receivedBytes < h.contentLength)
+	switch {
+	case h.hasInputEnded:
+		h.parent.resetStream(h.id, http2.ErrCodeStreamClosed)
+		return
+	case hasWrongLength:
+		h.parent.resetStream(h.id, http2.ErrCodeProtocol)
+		return
+	case len(h.input)-h.inputStart+len(data) > streamWindowBytes:
+		h.parent.resetStream(h.id, http2.ErrCodeFlowControl)
+		return
+	case h.input == nil && len(data) > 0:
+		h.input = make([]byte, 0, h.getInputCapacity())
+	case len(h.input)+len(data) > cap(h.input):
+		h.input, h.inputStart = append(h.input[:0], h.input[h.inputStart:]...), 0
+	}
+	h.input, h.hasInputEnded = append(h.input, data...), isLast
+	if h.isStarted {
+		h.notify()
+	} else if isLast {
+		h.start(h.parent.owner.worker)
+	}
+}
+
+// renewReceiveWindow needs the mutex.
+func (h *http2Stream) renewReceiveWindow(consumedBytes int) {
+	if h.consumedBytes += consumedBytes; h.consumedBytes >= streamWindowBytes/8 && !h.hasInputEnded {
+		h.parent.writeIntegerFrame(http2.FrameWindowUpdate, h.id, uint32(h.consumedBytes))
+		h.consumedBytes = 0
 	}
 }
 
 // Read reads the body of the request.
 func (h *http2Stream) Read(buffer []byte) (int, error) {
-	h.connection.beginClientWait()
-	defer h.connection.endClientWait()
-	return h.body.Read(buffer)
-}
-
-// passResponse is the last stage of a request on a stream. It does not block.
-func (s *server) passResponse(r *request) {
-	r.releaseBody()
-	if err := s.retainResponse(r); err != nil {
-		s.refuse(r, err)
-	}
-	r.connection.worker = nil
-	close(r.connection.http2Stream.hasResponse)
-	s.releaseStream(r)
-}
-
-// bodyBuffers[index] holds buffers of type *[]byte with a capacity of 1<<index bytes.
-var bodyBuffers [bits.UintSize]sync.Pool
-
-// retainResponse moves a proof out of its exchange, and covers a body above smallBodyBytes with a reservation.
-func (s *server) retainResponse(r *request) (err error) {
-	c, response := r.connection, &r.response
-	if response.reservation != nil {
-		return nil
-	}
-	byteCount := len(response.body)
-	if response.exchange != nil {
-		index := bits.Len(uint(byteCount))
-		buffer, isReused := bodyBuffers[index].Get().(*[]byte)
-		if byteCount = 1 << index; !isReused {
-			buffer = new(make([]byte, 0, byteCount))
+	for {
+		if count, err := h.tryRead(buffer); count > 0 || err != nil {
+			return count, err
 		}
-		body := append(*buffer, response.body...)
-		response.releaseBody()
-		response.body, response.buffer = body, buffer
-	}
-	switch {
-	case len(response.body) > smallResponseBytes:
-		response.reservation, err = s.transfers.reserve(c.ctx, time.Time{}, byteCount, transferUsage, c.abort)
-	case byteCount > smallBodyBytes:
-		response.reservation, err = s.unsentResponses.reserve(c.ctx, time.Time{}, byteCount, transferUsage, c.abort)
-	}
-	return err
-}
-
-func (s *server) releaseStream(r *request) {
-	if c := r.connection; c.http2Stream.isHalfReleased.Swap(true) {
-		r.release()
-		s.connections.remove(c)
-	}
-}
-
-// writeResponse flushes the response, because the stream would be in no limit during a wait after its handler.
-func (h *http2Stream) writeResponse(response *response) error {
-	header := h.writer.Header()
-	header["Date"] = nil
-	if response.statusCode != http.StatusNoContent {
-		header["Content-Type"], header["Content-Length"] = []string{response.contentType}, []string{strconv.Itoa(len(response.body))}
-	}
-	for _, field := range response.extraHeaders {
-		header.Add(field.name, field.value)
-	}
-	h.writer.WriteHeader(response.statusCode)
-	defer time.AfterFunc(writeTimeout, h.connection.abort).Stop()
-	h.parent.isCorked.Store(true)
-	defer h.parent.isCorked.Store(false)
-	if response.reservation != nil {
-		return response.reservation.transfer(response.body, h.writeChunk)
-	}
-	_, err := h.writeChunk(response.body)
-	return err
-}
-
-func (h *http2Stream) writeChunk(chunk []byte) (int, error) {
-	h.connection.beginClientWait()
-	defer h.connection.endClientWait()
-	for frame := range slices.Chunk(chunk, maxWrittenFrameBytes) {
-		if _, err := h.writer.Write(frame); err != nil {
+		if err := h.waitForChange(h.readDeadline); err != nil {
 			return 0, err
 		}
 	}
-	return len(chunk), h.controller.Flush()
+}
+
+func (h *http2Stream) tryRead(buffer []byte) (int, error) {
+	h.parent.mutex.Lock()
+	defer h.parent.flushAndUnlock()
+	if h.isClosed {
+		return 0, net.ErrClosed
+	}
+	count := copy(buffer, h.input[h.inputStart:])
+	h.inputStart += count
+	h.renewReceiveWindow(count)
+	if h.inputStart < len(h.input) || !h.hasInputEnded {
+		return count, nil
+	}
+	h.input, h.inputStart = nil, 0
+	return count, io.EOF
 }

@@ -8,11 +8,13 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/proofjoin/proofjoin/internal/clientaddress"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -68,7 +70,7 @@ func TestHTTP2AnswersAsHTTP1Does(t *testing.T) {
 	first.send(encodeQuery(feed, ""))
 	expected := first.requireProof()
 
-	// The least window makes each response wait for the client several times while the connection is corked.
+	// The least window makes each response wait for the client several times.
 	for _, http2Config := range []*http.HTTP2Config{nil, {MaxReceiveBufferPerStream: 4 << 10}} {
 		c := connectHTTP2(t, address, tlsConfig, http2Config)
 		var streams sync.WaitGroup
@@ -104,7 +106,7 @@ func TestHTTP2AnswersAsHTTP1Does(t *testing.T) {
 func TestHTTP2StreamsCountAgainstTheConnectionLimit(t *testing.T) {
 	const streamCount = 10
 	settings, tlsConfig := newTLSSettings(t)
-	settings.MaxConnections = http2ConnectionWeight + streamCount*http2StreamWeight
+	settings.MaxConnections = streamCount
 	address, dataSchema := startReplica(t, settings)
 	feed := newFeedRequest(t, dataSchema).Append(nil)
 	// A stream whose response the client does not read stays open.
@@ -167,10 +169,12 @@ func TestResetWaitsDoNotBlockTheirHTTP2Connection(t *testing.T) {
 func TestHTTP2RequestOfATrustedProxyNamesItsClient(t *testing.T) {
 	proxies, err := clientaddress.ParseTrustedProxies([]string{"127.0.0.1"})
 	requireNoError(t, err)
-	incoming := httptest.NewRequest(http.MethodPost, api.QueryPath, nil)
-	incoming.Header[clientaddress.ForwardedHeader] = []string{"192.0.2.1", "192.0.2.9, 127.0.0.1"}
+	frame := &http2.MetaHeadersFrame{Fields: []hpack.HeaderField{
+		{Name: ":method", Value: http.MethodPost}, {Name: ":path", Value: api.QueryPath},
+		{Name: "x-forwarded-for", Value: "192.0.2.1"}, {Name: "x-forwarded-for", Value: "192.0.2.9, 127.0.0.1"},
+	}}
 	r := &request{connection: &connection{peer: netip.MustParseAddr("127.0.0.1")}}
-	requireNoError(t, r.copyHeader(incoming))
+	requireNoError(t, r.copyHeader(frame, 0))
 	if r.identifyClient(proxies); r.client.Address.String() != "192.0.2.9" {
 		t.Errorf("the client is %s, expected 192.0.2.9", r.client.Address)
 	}

@@ -20,12 +20,14 @@ import (
 // smallBodyBytes limits the headers of a request. A body of up to that size needs no reservation.
 const smallBodyBytes = 8 << 10
 
-// unknownLength is the content length, in both fasthttp and net/http, of a body that declares none.
+// unknownLength is the content length, as in fasthttp, of a body that declares none.
 const unknownLength = -1
 
 // errMalformedHTTP replaces the errors of fasthttp. They quote the input, with the headers that a proxy has added,
 // and possibly the request of the proxy's next client.
 var errMalformedHTTP = api.Refusef(api.BadRequest, "the request line, the headers or the trailers are not valid HTTP/1.1, which needs one Host and at most one length")
+
+var errLargeHeader = api.Refusef(api.TooLarge, "the headers have more than %d bytes", smallBodyBytes)
 
 // request is the state of a connection from the first byte of a request until it is idle again.
 type request struct {
@@ -80,7 +82,7 @@ func (r *request) readHeader() error {
 	r.hasUnreadInput = true
 	err := r.header.Read(r.reader)
 	if _, isTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isTooLarge {
-		return api.Refusef(api.TooLarge, "the headers have more than %d bytes", smallBodyBytes)
+		return errLargeHeader
 	}
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		return api.Refusef(api.Unavailable, "the headers did not arrive within %s", readTimeout)
@@ -126,13 +128,17 @@ func (r *request) awaitStart() error {
 	}
 }
 
+func (r *request) expectsContinue() bool {
+	return bytes.EqualFold(r.header.Peek("Expect"), []byte("100-continue"))
+}
+
 // readBody reserves a large body in transfers as it arrives. An error is an *api.Refusal.
 func (r *request) readBody(transfers *budget) (err error) {
 	length := r.header.ContentLength()
 	if length > api.MaxRequestBytes {
 		return api.Refusef(api.TooLarge, "the body has %d bytes, expected at most %d", length, api.MaxRequestBytes)
 	}
-	if bytes.EqualFold(r.header.Peek("Expect"), []byte("100-continue")) {
+	if r.expectsContinue() {
 		_, _ = io.WriteString(r.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // An error fails the read too.
 	}
 	switch {
@@ -179,7 +185,6 @@ func (r *request) readUpload(transfers *budget, source io.Reader, maxBytes int, 
 	for r.body = make([]byte, 0, smallBodyBytes); len(r.body) < maxBytes; {
 		if len(r.body) == cap(r.body) {
 			start := time.Now()
-			c.extendReadDeadline(r.arrival.Add(readTimeout + maxQueueTimeout)) // A stream's deadline is final once it has passed.
 			if err := r.growBody(transfers, start.Add(maxQueueTimeout-queueTime), body); err != nil {
 				return err
 			}

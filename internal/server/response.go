@@ -2,7 +2,6 @@ package server
 
 import (
 	"errors"
-	"math/bits"
 	"net/http"
 	"slices"
 	"strconv"
@@ -19,9 +18,7 @@ type response struct {
 	// header is the buffer of all that precedes the body in HTTP/1.1.
 	extraHeaders []headerField
 	header, body []byte
-	// A small proof is in the buffer of exchange, or in buffer, which is from bodyBuffers. A large one is in mapping,
-	// which reservation covers.
-	buffer      *[]byte
+	// A small proof is in the buffer of exchange. A large one is in mapping, which reservation covers.
 	exchange    *exchange
 	mapping     []byte
 	reservation *reservation
@@ -43,10 +40,6 @@ func (r *response) setText(statusCode int, text string) {
 func (r *response) releaseBody() {
 	if r.exchange != nil {
 		r.exchange.release()
-	}
-	if r.buffer != nil {
-		bodyBuffers[bits.TrailingZeros(uint(cap(*r.buffer)))].Put(r.buffer)
-		r.buffer = nil
 	}
 	if r.mapping != nil {
 		_ = unix.Munmap(r.mapping) // It fails only for memory that is not a mapping.

@@ -131,7 +131,6 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	go s.releaseWaiters(serving)
 	s.loop.wake()
 	group.Go(func() error { return s.acceptConnections(limited) })
-	group.Go(s.http2.serve)
 	group.Go(func() error { return s.checkTimeouts(running) })
 	group.Go(func() error {
 		if err := adminServer.Serve(adminListener); !errors.Is(err, http.ErrServerClosed) {
@@ -146,7 +145,6 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	}
 	stop()
 	limited.Close()
-	s.http2.stop()
 	adminServer.Close()
 	err := group.Wait()
 	s.closeConnections(func(*connection) bool { return true })
@@ -184,6 +182,9 @@ func (s *server) checkTimeouts(ctx context.Context) error {
 	for ticks := time.Tick(readTimeout / 4); ; {
 		select {
 		case now := <-ticks:
+			for _, h := range s.connections.listHTTP2Connections() {
+				h.checkTimeouts(now)
+			}
 			s.connections.abortIdle(now)
 			s.loop.wake()
 		case <-ctx.Done():
@@ -198,7 +199,9 @@ func (s *server) drain(listener net.Listener) {
 	s.replica.Retire()
 	time.Sleep(time.Duration(s.settings.DrainDelay))
 	listener.Close()
-	s.http2.stop()
+	for _, h := range s.connections.listHTTP2Connections() {
+		h.stop()
+	}
 	s.closeConnections(func(c *connection) bool { return c.idleDeadline.Load() != 0 })
 	// A submission ends within api.WriteWaitSeconds. Until then, a change of leader needs this replica to forward it again.
 	for s.submissionCount.Load() > 0 {

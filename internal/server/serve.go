@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
@@ -18,7 +20,7 @@ func (s *server) openConnection(c *connection) {
 		return
 	}
 	c.waitStart.CompareAndSwap(0, time.Now().UnixNano()) // A handshake has ended the wait.
-	if c.tlsConnection != nil && c.tlsConnection.ConnectionState().NegotiatedProtocol == http2Protocol {
+	if c.tlsConnection != nil && c.tlsConnection.ConnectionState().NegotiatedProtocol == http2.NextProtoTLS {
 		s.openHTTP2Connection(c)
 		return
 	}
@@ -32,7 +34,11 @@ func (s *server) closeConnection(c *connection) {
 
 // serveConnection implements loopHandler.
 func (s *server) serveConnection(c *connection) {
-	if r := acquireRequest(c); s.checkInput(r) {
+	if stream := c.http2Stream; stream != nil {
+		s.dispatchRequest(stream.request, stream.headerErr)
+	} else if h := c.http2.Load(); h != nil {
+		h.readFrames()
+	} else if r := acquireRequest(c); s.checkInput(r) {
 		s.startRequest(r)
 	}
 }
@@ -113,7 +119,7 @@ func (s *server) finishRequest(r *request, cause error) {
 		r.route.metrics.recordAnswer(len(r.response.body), time.Since(r.arrival))
 	}
 	if c.http2Stream != nil {
-		s.passResponse(r)
+		s.finishHTTP2Request(r)
 	} else {
 		s.finishHTTP1Request(r)
 	}

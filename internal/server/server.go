@@ -47,7 +47,6 @@ type server struct {
 	routes         map[string]*route
 	connections    *connectionSet
 	limit          *connectionLimit
-	http2          *http2Server
 	loop           *eventLoop
 	plans          query.Cache
 	sharedProofs   sharedProofCache
@@ -86,7 +85,6 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	}
 	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
 	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
-	s.http2 = newHTTP2Server(s.serveHTTP2Stream, logger)
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Reads that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
 	metrics.registerGauge("connections", "The used part of max_connections.", func() int64 { return int64(s.connections.getCount()) })

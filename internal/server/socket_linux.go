@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -23,7 +22,8 @@ const (
 )
 
 // socket is a client's TCP connection, registered edge-triggered with a poller in place of the Go runtime's.
-// Only its owner may call its methods, except notify and shutDown.
+// Only its owner may call its methods, except notify and shutDown. With HTTP/2, the owner only reads, and any
+// goroutine may call trySend before Close, and waitUntilWritable.
 //
 // Its system calls never block, so it makes them without telling the scheduler, which would wake its
 // monitor thread and give the processor to another thread during a long send.
@@ -72,14 +72,13 @@ func (s *socket) notify(events uint32) bool {
 	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 		s.hasEnded.Store(true)
 	}
-	if s.state.Swap(notifiedState) == parkedState {
-		return true
-	}
+	wasParked := s.state.Swap(notifiedState) == parkedState
+	// A writer of HTTP/2 may wait while the socket is parked.
 	select {
 	case s.events <- struct{}{}:
 	default:
 	}
-	return false
+	return wasParked
 }
 
 // park gives up the ownership after Read has returned errIdle. It reports false if input may have arrived since.
@@ -89,16 +88,12 @@ func (s *socket) park() bool { return s.state.CompareAndSwap(ownedState, parkedS
 func (s *socket) waitForEvent() error {
 	s.owner.beginClientWait()
 	defer s.owner.endClientWait()
-	timer := time.NewTimer(time.Until(s.deadline))
-	defer timer.Stop()
-	select {
-	case <-s.events:
-		return nil
-	case <-s.owner.ctx.Done():
-		return net.ErrClosed
-	case <-timer.C:
-		return os.ErrDeadlineExceeded
-	}
+	return waitForSignal(s.owner.ctx, s.events, s.deadline)
+}
+
+// waitUntilWritable may return early.
+func (s *socket) waitUntilWritable() error {
+	return waitForSignal(s.owner.ctx, s.events, time.Now().Add(writeTimeout))
 }
 
 // Read implements net.Conn.
@@ -171,26 +166,10 @@ func (s *socket) shutDown() {
 	}
 }
 
-// moveToRuntime closes s, and returns the same TCP connection in the Go runtime's poller.
-func (s *socket) moveToRuntime() (net.Conn, error) {
-	s.unregister()
-	file := os.NewFile(uintptr(s.descriptor), "")
-	defer file.Close()
-	// The registration would outlast the descriptor, because FileConn duplicates it.
-	if err := unix.EpollCtl(s.poller.descriptor, unix.EPOLL_CTL_DEL, int(s.descriptor), nil); err != nil {
-		return nil, err
-	}
-	return net.FileConn(file)
-}
-
-func (s *socket) unregister() {
-	s.poller.mutex.Lock()
-	defer s.poller.mutex.Unlock()
-	delete(s.poller.sockets, s.descriptor)
-}
-
 // Close implements net.Conn.
 func (s *socket) Close() error {
-	s.unregister()
+	s.poller.mutex.Lock()
+	delete(s.poller.sockets, s.descriptor)
+	s.poller.mutex.Unlock()
 	return unix.Close(int(s.descriptor))
 }

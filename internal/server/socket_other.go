@@ -42,8 +42,11 @@ func (p *poller) newSocket(accepted *net.TCPConn, owner *connection) (*socket, e
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
-	s.owner.beginClientWait()
-	defer s.owner.endClientWait()
+	// The streams of an HTTP/2 connection decide whether it waits for its client.
+	if s.owner.http2.Load() == nil {
+		s.owner.beginClientWait()
+		defer s.owner.endClientWait()
+	}
 	if s.isIdle {
 		_ = s.SetDeadline(time.Time{}) // An error fails the read too.
 	}
@@ -64,7 +67,12 @@ func (s *socket) trySend(first, second []byte) (sentBytes int, err error) {
 	return sentBytes, errors.Join(controlErr, err)
 }
 
-func (s *socket) moveToRuntime() (net.Conn, error) { return s.TCPConn, s.SetDeadline(time.Time{}) }
+func (s *socket) waitUntilWritable() error {
+	return s.raw.Write(func(descriptor uintptr) (isDone bool) {
+		count, err := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}, 0)
+		return count > 0 || err != nil
+	})
+}
 
 func (s *socket) park() bool { return false }
 

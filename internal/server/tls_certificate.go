@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
@@ -52,7 +54,7 @@ func (c *tlsCertificate) newConfig() *tls.Config {
 	}
 	return &tls.Config{
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil },
-		NextProtos:     []string{http2Protocol, "http/1.1", "http/1.0"},
+		NextProtos:     []string{http2.NextProtoTLS, "http/1.1", "http/1.0"},
 		// A client needs the whole response to verify it, so small records would only add overhead.
 		DynamicRecordSizingDisabled: true,
 	}

@@ -59,11 +59,7 @@ func (s *server) parkWaiter(r *request) error {
 		r.response.body, r.arrival = []byte{api.Version}, time.Now()
 		go s.finishRequest(r, cause)
 	}
-	maxWaiterCount := s.limit.maxSocketCount / waiterConnectionDivisor
-	if r.connection.http2Stream != nil {
-		maxWaiterCount = min(maxWaiterCount, s.limit.maxCount/(http2ConnectionWeight+http2StreamWeight)/waiterConnectionDivisor)
-	}
-	if err := s.replica.GetWaiters().Add(time.Now(), waiter, maxWaiterCount); err != nil {
+	if err := s.replica.GetWaiters().Add(time.Now(), waiter, s.limit.maxSocketCount/waiterConnectionDivisor); err != nil {
 		r.connection.worker = current
 		return api.Refusef(api.Overloaded, "%v", err)
 	}

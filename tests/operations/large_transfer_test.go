@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -39,6 +40,11 @@ type largeTransferFixture struct {
 }
 
 func startLargeTransferFixture(t *testing.T, blobCount int) *largeTransferFixture {
+	return startLargeTransferFixtureWithTLS(t, blobCount, "", nil)
+}
+
+// startLargeTransferFixtureWithTLS takes the results of clustertest.CreateTLSFile, or their zero values.
+func startLargeTransferFixtureWithTLS(t *testing.T, blobCount int, tlsPath string, tlsConfig *tls.Config) *largeTransferFixture {
 	generateBlobs := func(dataSchema *schema.Schema, _ ed25519.PrivateKey) ([]bulkload.Shard, error) {
 		return []bulkload.Shard{func(yield func(schema.Document, error) bool) {
 			for id := range blobCount {
@@ -49,10 +55,11 @@ func startLargeTransferFixture(t *testing.T, blobCount int) *largeTransferFixtur
 		}}, nil
 	}
 	running := clustertest.Start(t, cluster.InitOptions{
-		Replicas: 1, SchemaJSON: []byte(blobSchema), Genesis: generateBlobs, Settings: config.Settings{Memory: largeTransferMemory},
+		Replicas: 1, SchemaJSON: []byte(blobSchema), Genesis: generateBlobs,
+		Settings: config.Settings{Memory: largeTransferMemory, TLSCertificateFile: tlsPath, TLSKeyFile: tlsPath},
 	})
 	monitorMemory(t, running.Replicas[0])
-	return &largeTransferFixture{newFixture(t, running, proofjoin.Options{MaxAttempts: 1}), loadConfig(t, running.Replicas[0]).ClientListen}
+	return &largeTransferFixture{newFixture(t, running, proofjoin.Options{MaxAttempts: 1, TLSConfig: tlsConfig}), loadConfig(t, running.Replicas[0]).ClientListen}
 }
 
 // monitorMemory fails the test if the replica exceeds its memory setting before the test ends.
@@ -139,11 +146,15 @@ func (f *largeTransferFixture) startClients(count int, use func(net.Conn)) {
 	f.t.Cleanup(group.Wait)
 }
 
-func (f *largeTransferFixture) encodeQuery(firstID, rowCount int) []byte {
+func (f *largeTransferFixture) encodeQueryBody(firstID, rowCount int) []byte {
 	arguments, err := query.Arguments{Limit: rowCount}.Append(nil)
 	requireNoError(f.t, err)
 	template := fmt.Appendf(nil, `{"collection":"blobs","where":[{"field":"id","op":"ge","value":%d}]}`, firstID)
-	body := (&api.QueryRequest{Template: template, Arguments: arguments}).Append(nil)
+	return (&api.QueryRequest{Template: template, Arguments: arguments}).Append(nil)
+}
+
+func (f *largeTransferFixture) encodeQuery(firstID, rowCount int) []byte {
+	body := f.encodeQueryBody(firstID, rowCount)
 	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", api.QueryPath, len(body), body)
 }
 

@@ -36,7 +36,6 @@ func startOneCoreFixture(t testing.TB, scale float64, used protocol) *oneCoreFix
 	settings, scheme := config.Settings{Memory: 1 << 30}, "http://"
 	var tlsConfig *tls.Config
 	if used != plainHTTP1 {
-		settings.Memory = 4 << 30 // HTTP/2 connections take more.
 		settings.TLSCertificateFile, tlsConfig = clustertest.CreateTLSFile(t)
 		settings.TLSKeyFile, scheme = settings.TLSCertificateFile, "https://"
 	}
@@ -151,7 +150,7 @@ func (f *oneCoreFixture) measureFlood(connectionCount int, interval time.Duratio
 func BenchmarkOverload(b *testing.B) {
 	b.Run(string(plainHTTP1), func(b *testing.B) { benchmarkOverload(b, plainHTTP1, 1000, 4000) })
 	// 2,000 connections with a stream each take three quarters of the limit.
-	b.Run(string(http2), func(b *testing.B) { benchmarkOverload(b, http2, 1000, 2000) })
+	b.Run(string(http2), func(b *testing.B) { benchmarkOverload(b, http2, 1000, 4000) })
 }
 
 func benchmarkOverload(b *testing.B, used protocol, connectionCounts ...int) {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	frames "golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -31,6 +34,8 @@ const (
 	plainHTTP1 protocol = "HTTP1"
 	tlsHTTP1   protocol = "HTTP1+TLS"
 	http2      protocol = "HTTP2"
+	// framedHTTP2 has a client that costs as little as that of HTTP/1.1, and sends no frame that it can omit.
+	framedHTTP2 protocol = "HTTP2-framed"
 )
 
 // oneCoreFixture is a fixture whose replica 0, at address, has one processor.
@@ -48,6 +53,9 @@ type sendFunc func(path string, body []byte) (statusCode int, err error)
 func (f *oneCoreFixture) openConnection(ctx context.Context) sendFunc {
 	if f.protocol == http2 {
 		return f.openHTTP2Connection(ctx)
+	}
+	if f.protocol == framedHTTP2 {
+		return f.openFramedConnection(ctx)
 	}
 	connection, err := net.Dial("tcp", f.address)
 	requireNoError(f.t, err)
@@ -89,6 +97,41 @@ func (f *oneCoreFixture) openHTTP2Connection(ctx context.Context) sendFunc {
 	}
 }
 
+func (f *oneCoreFixture) openFramedConnection(ctx context.Context) sendFunc {
+	const windowBytes = 1 << 30 // No connection of a benchmark receives more.
+	connection, err := tls.Dial("tcp", f.address, &tls.Config{RootCAs: f.tlsConfig.RootCAs, NextProtos: []string{frames.NextProtoTLS}})
+	requireNoError(f.t, err)
+	context.AfterFunc(ctx, func() { connection.Close() })
+	output, headerBlock := bytes.NewBufferString(frames.ClientPreface), new(bytes.Buffer)
+	framer, encoder, streamID := frames.NewFramer(output, connection), hpack.NewEncoder(headerBlock), uint32(1)
+	framer.ReadMetaHeaders = hpack.NewDecoder(4<<10, nil)
+	requireNoError(f.t, errors.Join(framer.WriteSettings(frames.Setting{ID: frames.SettingInitialWindowSize, Val: windowBytes}), framer.WriteWindowUpdate(0, windowBytes)))
+	return func(path string, body []byte) (statusCode int, err error) {
+		streamID += 2
+		headerBlock.Reset()
+		for _, field := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", path}, {"content-length", strconv.Itoa(len(body))}} {
+			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}) // Writing to memory cannot fail.
+		}
+		_ = framer.WriteHeaders(frames.HeadersFrameParam{StreamID: streamID, BlockFragment: headerBlock.Bytes(), EndHeaders: true})
+		_ = framer.WriteData(streamID, true, body)
+		_, err = output.WriteTo(connection)
+		for err == nil {
+			var frame frames.Frame
+			switch frame, err = framer.ReadFrame(); frame := frame.(type) {
+			case *frames.MetaHeadersFrame:
+				statusCode, err = strconv.Atoi(frame.PseudoValue("status"))
+			case *frames.RSTStreamFrame:
+				err = fmt.Errorf("the stream was reset with %s", frame.ErrCode)
+			case *frames.DataFrame:
+				if frame.StreamEnded() {
+					return statusCode, nil
+				}
+			}
+		}
+		return 0, err
+	}
+}
+
 func TestStoppingReplicaFinishesItsHTTP2Streams(t *testing.T) {
 	t.Parallel()
 	path, tlsConfig := clustertest.CreateTLSFile(t)
@@ -108,8 +151,8 @@ func TestStoppingReplicaFinishesItsHTTP2Streams(t *testing.T) {
 	adminURL, err := f.Replicas[0].AdminURL()
 	requireNoError(t, err)
 	clustertest.WaitUntil(t, "two connections and one stream are open", func() error {
-		if metrics := sendRequest(t, http.MethodGet, adminURL+"/metrics", nil).body; !bytes.Contains(metrics, []byte("\nproofjoin_connections 10\n")) {
-			return errors.New("proofjoin_connections is not 10")
+		if metrics := sendRequest(t, http.MethodGet, adminURL+"/metrics", nil).body; !bytes.Contains(metrics, []byte("\nproofjoin_connections 2\n")) {
+			return errors.New("proofjoin_connections is not 2")
 		}
 		return nil
 	})
@@ -163,7 +206,7 @@ func (f *oneCoreFixture) measureWrites(usesSubmit bool) time.Duration {
 
 // BenchmarkProtocols reports the whole CPU time of a one-core replica for each request, its share of the blocks included.
 func BenchmarkProtocols(b *testing.B) {
-	for _, used := range []protocol{plainHTTP1, tlsHTTP1, http2} {
+	for _, used := range []protocol{plainHTTP1, tlsHTTP1, http2, framedHTTP2} {
 		b.Run(string(used), func(b *testing.B) {
 			f := startOneCoreFixture(b, 0.05, used)
 			for b.Loop() {
