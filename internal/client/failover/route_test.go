@@ -229,8 +229,8 @@ func TestProbesAreLimited(t *testing.T) {
 			replicas, pool := newFleet(t, 1, 1)
 			replicas.setFault(1, answerAfter(time.Hour, "", nil))
 			offerBurst(t.Context(), pool, callCount, 100)
-			if synctest.Wait(); replicas.total > maxInFlight+maxProbeCount {
-				t.Errorf("%d calls took %d requests, expected at most %d", callCount, replicas.total, maxInFlight+maxProbeCount)
+			if synctest.Wait(); replicas.total != maxInFlight+maxProbeCount {
+				t.Errorf("%d calls took %d requests, expected %d", callCount, replicas.total, maxInFlight+maxProbeCount)
 			}
 		})
 	}
