@@ -176,6 +176,10 @@ func (f *frameFixture) testStreamErrors(t *testing.T) {
 			c.sendRequest(1, api.QueryPath, f.feed, "name", strings.Repeat("a", smallBodyBytes))
 			return nil
 		}, "413"},
+		"expectation without a body": {func(c *frameClient) error {
+			header := c.encodeHeader(api.QueryPath, 0, "expect", "100-continue")
+			return c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: header, EndHeaders: true, EndStream: true})
+		}, "400"},
 		"large body": {func(c *frameClient) error { c.sendHeader(1, api.QueryPath, api.MaxRequestBytes+1); return nil }, "413"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -247,6 +251,10 @@ func (f *frameFixture) testUnreadPings(t *testing.T) {
 
 func (f *frameFixture) testRandomFrames(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
+	fields := [][]string{
+		nil, {"expect", "100-continue"}, {"transfer-encoding", "chunked"}, {"connection", "close"}, {"content-length", "7"},
+		{"trailer", "a,,b"}, {"cookie", "=;"}, {"host", ""}, {"origin", "null"}, {":path", "/"}, {"Name", ""},
+	}
 	for range 200 {
 		c := f.connect(t)
 		var input []byte
@@ -255,7 +263,7 @@ func (f *frameFixture) testRandomFrames(t *testing.T) {
 			switch choice := random.IntN(40); {
 			case choice < 14 || index == 0:
 				length := []int{0, len(f.feed), len(f.feed), 1 << 20}[random.IntN(4)]
-				input = appendFrame(input, http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, 1+2*index, c.encodeHeader(api.QueryPath, length))
+				input = appendFrame(input, http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, 1+2*index, c.encodeHeader(api.QueryPath, length, fields[random.IntN(len(fields))]...))
 				if length == len(f.feed) && random.IntN(2) == 0 {
 					input = appendFrame(input, http2.FrameData, http2.FlagDataEndStream, 1+2*index, f.feed)
 				}

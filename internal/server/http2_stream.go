@@ -79,7 +79,6 @@ func (h *http2Connection) openStream(frame *http2.MetaHeadersFrame) {
 		return
 	}
 	if r.expectsContinue() {
-		r.header.Del("Expect")
 		stream.writeContinue()
 	}
 	if contentLength == unknownLength || contentLength > smallBodyBytes || stream.headerErr != nil {

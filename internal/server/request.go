@@ -138,7 +138,7 @@ func (r *request) readBody(transfers *budget) (err error) {
 	if length > api.MaxRequestBytes {
 		return api.Refusef(api.TooLarge, "the body has %d bytes, expected at most %d", length, api.MaxRequestBytes)
 	}
-	if r.expectsContinue() {
+	if r.connection.http2Stream == nil && r.expectsContinue() { // openStream has answered it for HTTP/2.
 		_, _ = io.WriteString(r.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n") // An error fails the read too.
 	}
 	switch {
