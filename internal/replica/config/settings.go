@@ -98,8 +98,8 @@ func (s Settings) GetKeyCacheBytes() int64 { return int64(min(s.Memory/128, 256<
 // share of the client API while that is idle, and the collector runs more often when it is not.
 func (s Settings) GetCacheBytes() int64 {
 	// The base is for the buffers of a few blocks, goroutine stacks and the runtime.
-	const maxBaseBytes = 256 << 20
-	return max(int64(s.Memory-min(s.Memory*3/8, maxBaseBytes))-s.GetServerBytes()-s.GetKeyCacheBytes(), int64(s.Memory/8))
+	baseBytes := min(s.Memory*3/8, 96<<20+s.Memory/12, 256<<20)
+	return max(int64(s.Memory-baseBytes)-s.GetServerBytes()-s.GetKeyCacheBytes(), int64(s.Memory/8))
 }
 
 // GetDefaultMemory divides three quarters of this machine's memory, or of the container's limit, among
