@@ -51,7 +51,7 @@ func (b *blockBuilder) GetCertificateWait() time.Duration {
 }
 
 // HasBacklog implements consensus.Pacer.
-func (b *blockBuilder) HasBacklog() bool { return b.hasBacklog }
+func (b *blockBuilder) HasBacklog() bool { return b.hasBacklog || b.replica.queue.HasReleasedWrites() }
 
 // buildPayload returns the payload of the next block, or nil if it is empty.
 func (b *blockBuilder) buildPayload(targetBytes int) []byte {
@@ -84,4 +84,5 @@ func reachesLimit(batch flow.Batch, limit flow.BlockLimit) bool {
 // AddProposal implements consensus.Pacer.
 func (b *blockBuilder) AddProposal(timestamp int64) {
 	b.replica.flowWindow.AddProposal(time.Now(), timestamp, getTimedWork(b.built), b.built.JobAllowance > 0)
+	b.replica.queue.AddProposal(timestamp)
 }

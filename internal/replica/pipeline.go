@@ -213,6 +213,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
 		r.queue.AddDeferred(time.Now(), flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances})
 	}
+	r.queue.ReportExecution(block.Timestamp)
 	if effects.Membership != nil {
 		if err := p.setChanges(effects.Membership); err != nil {
 			return err

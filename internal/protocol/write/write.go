@@ -223,6 +223,13 @@ func PeekSigner(data []byte) []byte {
 	return data[:min(len(data), len(data)-reader.Remaining()+ed25519.PublicKeySize)]
 }
 
+// SupersedesAny reports whether the write in data names a superseded write, without validating it.
+func SupersedesAny(data []byte) bool {
+	const expiryBytes = 8
+	countOffset := len(PeekSigner(data)) + len(Write{}.ID) + expiryBytes
+	return countOffset < len(data) && data[countOffset] != 0
+}
+
 func readExpiry(reader *codec.Reader, limit int64) int64 {
 	expiry := reader.ReadUint64()
 	if expiry > uint64(limit) {

@@ -196,3 +196,17 @@ func TestSpecificationExample(t *testing.T) {
 		}
 	}
 }
+
+func TestSupersedesAnyReadsTheHeader(t *testing.T) {
+	for _, count := range []int{0, 1, 128, write.MaxSupersedesCount} {
+		unsigned := newWrite()
+		unsigned.Supersedes = make([]write.Reference, count)
+		data := signWrite(t, unsigned).Bytes
+		if actual := write.SupersedesAny(data); actual != (count > 0) {
+			t.Errorf("the result for %d superseded writes is %t, expected %t", count, actual, count > 0)
+		}
+		if write.SupersedesAny(data[:40]) {
+			t.Error("the result for a truncated header is true, expected false")
+		}
+	}
+}

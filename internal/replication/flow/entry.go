@@ -21,6 +21,10 @@ type entry struct {
 	allowance         work.Units
 	hash, accountHash uint64
 	isRecovery        bool
+	// isSuperseding means that the write names earlier ones. wasHeld means that a block has omitted it; see order.go.
+	isSuperseding, wasHeld bool
+	// arrivalNumber orders the writes of a term by their first arrival, which a deferral does not change.
+	arrivalNumber int64
 	// The write is at index in request. duplicate links the other requests that wait for it.
 	request   *request
 	index     int

@@ -100,6 +100,7 @@ type BlockLimit struct {
 //   - A write is queued once and keeps its position, however many requests bring it.
 //   - The writes of an account are proposed in order of arrival, unless one is refused or deferred.
 //     Those of its recovery key count as another account's.
+//   - A deferral lets no write overtake one that it supersedes, unless the execution of a block takes the leader over maxHold.
 //   - An account with a backlog gets only the capacity that the others leave, in equal shares of work with
 //     other backlogs. Its refusals shorten no other account's wait.
 //   - An account's write is queued only if that leaves as many bytes free as the account had queued before.
@@ -125,15 +126,19 @@ type termState struct {
 	accounts   map[uint64]accountState
 	byteCount  int
 	allowance  work.Units
-	// lastSequence numbers the entries. proposedOffset is the highest backlogOffset that has been proposed.
-	lastSequence, proposedOffset int64
+	// proposedOffset is the highest backlogOffset that has been proposed.
+	lastArrivalNumber, proposedOffset int64
+	// unexecuted holds the blocks with writes whose deferrals are still unknown, oldest first.
+	unexecuted []*unexecutedBlock
+	// firstHeld is the first entry that the last block has omitted, or nil.
+	firstHeld *entry
 	// split, unless nil, is a queued entry of which blocks have taken the first splitBytes.
 	split      *entry
 	splitBytes int
-	// needsPriorityOrder means that the next block must be in order of priority, even if it takes every entry.
+	// needsPriorityOrder means that blocks must be in order of priority until the queue is empty, even if one takes every entry.
 	needsPriorityOrder bool
-	// proposed holds the hashes of the writes proposed since proposedSince, and in the period before.
-	proposed      [2]map[uint64]struct{}
+	// proposed maps the hashes of the writes proposed since proposedSince, and in the period before, to their arrival numbers.
+	proposed      [2]map[uint64]int64
 	proposedSince time.Time
 	// lastOverload is the time of the last refusal that was not IsAccountOnly.
 	isOverloaded              bool
@@ -170,7 +175,7 @@ func NewQueue(maxBytes int) *Queue {
 func (q *Queue) Clear() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.termState = termState{byHash: map[uint64]*entry{}, accounts: map[uint64]accountState{}, proposed: [2]map[uint64]struct{}{{}, {}}}
+	q.termState = termState{byHash: map[uint64]*entry{}, accounts: map[uint64]accountState{}, proposed: [2]map[uint64]int64{{}, {}}}
 }
 
 // ReportCertificate gives the time of a certificate, also on a follower, which may lead after a stall.
@@ -207,6 +212,7 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 	entries := make([]entry, len(writes))
 	for index, data := range writes {
 		entries[index] = entry{data: data, allowance: batch.Allowances[index], hash: maphash.Bytes(q.seed, data), accountHash: maphash.Bytes(q.seed, write.PeekAccount(data)), request: from, index: index}
+		entries[index].isSuperseding = write.SupersedesAny(data)
 	}
 	for _, index := range keyIndexes.Unauthorized {
 		entries[index].accountHash = maphash.Bytes(q.seed, nil) // No account has an empty name.
@@ -220,6 +226,7 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 	for index := range entries {
 		added := &entries[index]
 		if from.isDeferred {
+			added.arrivalNumber = max(q.proposed[0][added.hash], q.proposed[1][added.hash])
 			delete(q.proposed[0], added.hash)
 			delete(q.proposed[1], added.hash)
 		}
@@ -251,8 +258,11 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 		maxAccountWork = max(backlogWork, q.allowance/backlogShareDivisor)
 	}
 	for _, added := range q.byArrival[firstIndex:] {
-		q.lastSequence++
-		if added.sequence = q.lastSequence; from.isDeferred {
+		if added.arrivalNumber == 0 {
+			q.lastArrivalNumber++
+			added.arrivalNumber = q.lastArrivalNumber
+		}
+		if added.sequence = added.arrivalNumber; from.isDeferred {
 			added.sequence += deferredSequenceOffset
 		} else {
 			q.setPriority(added, maxAccountWork)
@@ -359,12 +369,16 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
 	mayTakeAll := q.byteCount <= min(limit.Bytes, maxBytes) && q.allowance <= limit.Work && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder && q.split == nil
-	if mayTakeAll {
-		batch = q.takeAll(now)
+	block := q.startBlock(now)
+	if mayTakeAll && !slices.ContainsFunc(q.byPriority, q.mayOvertake) {
+		batch = q.takeAll(now, block)
 	} else {
 		// Some writes must wait or be refused, and the requests of the oldest would end before their certificate.
 		refusals = q.refuseOlder(now, burstWait+q.getStallCredit(now), refusals)
-		batch = q.takeByPriority(now, limit, maxBytes)
+		batch = q.takeByPriority(now, block, limit, maxBytes)
+	}
+	if len(block.accountHashes) > 0 {
+		q.unexecuted = append(q.unexecuted, block)
 	}
 	if q.isOverloaded {
 		refusals = q.refuseOlder(now, overloadWait, refusals)
@@ -374,12 +388,12 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 }
 
 // takeAll keeps the order of arrival among accounts too.
-func (q *Queue) takeAll(now time.Time) Batch {
+func (q *Queue) takeAll(now time.Time, block *unexecutedBlock) Batch {
 	writeCount := len(q.byHash)
 	batch := Batch{Writes: make([][]byte, 0, writeCount), Allowances: make([]work.Units, 0, writeCount)}
 	for _, queued := range q.byArrival {
 		if !queued.isRemoved() && !queued.hasExpired(now) {
-			q.propose(&batch, queued, queued.data)
+			q.propose(&batch, block, queued, queued.data)
 		}
 	}
 	q.byPriority, q.byArrival, q.byteCount, q.allowance = nil, nil, 0, 0
@@ -388,17 +402,21 @@ func (q *Queue) takeAll(now time.Time) Batch {
 	return batch
 }
 
-func (q *Queue) takeByPriority(now time.Time, limit BlockLimit, maxBytes int) (batch Batch) {
-	q.needsPriorityOrder = false
+func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit BlockLimit, maxBytes int) (batch Batch) {
+	var held heldEntries
 	var allowance work.Units
 	byteCount := 0
 	hasRoom := func() bool {
-		return len(batch.Writes) < MaxBlockWriteCount && byteCount < limit.Bytes && allowance < limit.Work && batch.SegmentKind == write.NoSegment
+		return len(batch.Writes)+len(held.entries) < MaxBlockWriteCount && byteCount < limit.Bytes && allowance < limit.Work && batch.SegmentKind == write.NoSegment
 	}
 	for len(q.byPriority) > 0 && hasRoom() {
 		next := q.byPriority[0]
 		if next.hasExpired(now) {
 			q.remove(next, false)
+			continue
+		}
+		if held.hasAccountOf(next) || q.mayOvertake(next) {
+			held.takeFirst(&q.byPriority)
 			continue
 		}
 		data, kind := q.getSegment(next, limit.SegmentBytes, byteCount)
@@ -409,22 +427,28 @@ func (q *Queue) takeByPriority(now time.Time, limit BlockLimit, maxBytes int) (b
 		if batch.SegmentKind = kind; kind == write.FirstSegment || kind == write.NextSegment {
 			q.addSegment(&batch, next, data)
 		} else {
-			q.propose(&batch, next, data)
+			q.propose(&batch, block, next, data)
 			allowance += next.allowance
 			q.remove(next, false)
 		}
 	}
+	held.returnTo(&q.byPriority)
+	if len(held.entries) > 0 {
+		q.firstHeld = held.entries[0]
+	}
+	q.needsPriorityOrder = q.needsPriorityOrder && len(q.byPriority) > 0
 	return batch
 }
 
-// propose adds taken to batch. data is all of it, or its last segment.
-func (q *Queue) propose(batch *Batch, taken *entry, data []byte) {
+// propose adds taken to batch, which is that of block. data is all of it, or its last segment.
+func (q *Queue) propose(batch *Batch, block *unexecutedBlock, taken *entry, data []byte) {
 	batch.add(data, taken.allowance)
-	q.proposed[0][taken.hash] = struct{}{}
+	block.accountHashes = append(block.accountHashes, taken.accountHash)
+	q.proposed[0][taken.hash] = taken.arrivalNumber
 }
 
 // refuseOlder refuses the writes that have waited longer than maxWait. overloadWait spares a request that
-// is in a block in part, so that its client need not send it again, and the deferred writes. A write that
+// is in a block in part, so that its client need not send it again, and the deferred and the held writes. A write that
 // is being split may take up to maxStall.
 func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Refusal) []Refusal {
 	var spared []*entry
@@ -435,9 +459,10 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 		}
 		oldCount++
 		isAccountOnly := queued.backlogOffset != 0
+		survivesOverload := queued.request.isDeferred || (queued.request.isStarted || queued.wasHeld) && !isAccountOnly
 		switch {
 		case queued.isRemoved():
-		case queued == q.split && now.Sub(queued.request.arrival) <= maxStall, maxWait == overloadWait && (queued.request.isDeferred || queued.request.isStarted && !isAccountOnly):
+		case queued == q.split && now.Sub(queued.request.arrival) <= maxStall, maxWait == overloadWait && survivesOverload:
 			spared = append(spared, queued)
 		default:
 			for waiting := queued; waiting != nil; waiting = waiting.duplicate {
