@@ -105,7 +105,7 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 		e.backfillIndexes()
 	}
 	if e.deriveChanges(); g.isLast && e.err == nil {
-		e.finishBlock(b.previousRules, &b.Input)
+		e.finishBlock(b)
 	}
 	return prepared
 }

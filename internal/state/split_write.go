@@ -52,19 +52,28 @@ func (b *blockExecution) joinSegments() error {
 	return reader.err
 }
 
+// hasAppliedSplitWrite reports whether the block has completed a split write and stored its documents.
+func (b *blockExecution) hasAppliedSplitWrite() bool {
+	if b.SegmentKind != write.LastSegment {
+		return false
+	}
+	result := b.effects.Outcomes[len(b.Writes)-1].Result
+	return result.Status == write.Applied && result.Height == b.Height
+}
+
 // updateSegments deletes the chunks that no later block can use, and stores the block's segment.
-func (e *execution) updateSegments(kind write.SegmentKind, segment []byte) {
+func (e *execution) updateSegments(kind write.SegmentKind, segment []byte, isApplied bool) {
 	var obsolete trie.Range
 	if kind == write.NoSegment || kind == write.NextSegment {
 		obsolete.End = binary.BigEndian.AppendUint64(nil, uint64(max(e.timestamp-write.MaxLifetime.Microseconds(), 0)))
 	}
-	isAbandoned := false
+	hasDeletedChunks := false
 	e.scanSegments(obsolete, func(key, _ []byte) {
 		e.writeLeaf(segmentsTree, slices.Clone(key), nil)
-		isAbandoned = kind != write.LastSegment
+		hasDeletedChunks = true
 	})
-	if isAbandoned {
-		// Another leader may have applied the whole write, and the purge of a takedown since then has found these chunks in use.
+	if hasDeletedChunks && !isApplied {
+		// The chunks may hold a document that was taken down, or whose account was deleted, before their deletion. No later purge would follow.
 		e.recordClearedTree(segmentsTree)
 	}
 	if kind == write.FirstSegment || kind == write.NextSegment {

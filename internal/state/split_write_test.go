@@ -93,6 +93,24 @@ func TestAbandonedSegmentsExpireAndArePurged(t *testing.T) {
 	}
 }
 
+func TestSegmentsArePurgedUnlessTheirWriteApplies(t *testing.T) {
+	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{})
+	requirePurge := func(signed *write.Signed, expectedStatus write.Status, isExpected bool) {
+		t.Helper()
+		f.executeSegment(write.FirstSegment, signed.Bytes[:500_000])
+		status := f.executeSegment(write.LastSegment, signed.Bytes[500_000:]).Result.Status
+		trees, err := state.ListTreesToPurge(f.store.Latest(), f.height-1)
+		if err != nil || status != expectedStatus || slices.Contains(trees, segmentsTree) != isExpected {
+			t.Errorf("the status is %v and the trees to purge are %q (%v), expected %v and the presence of %s to be %t", status, trees, err, expectedStatus, segmentsTree, isExpected)
+		}
+	}
+	signed := f.signLargeWrite()
+	requirePurge(signed, write.Applied, false)
+	requirePurge(signed, write.Applied, true) // A takedown may have preceded this repetition.
+	f.expectStatus(write.Applied, "ann", newDeleteAccount("ann"))
+	requirePurge(f.signLargeWrite(), write.AccountDeleted, true)
+}
+
 // A replica prepares a block while it commits the previous one, whose memory is then reused.
 func TestLastSegmentReadsASegmentWhoseCommitIsRunning(t *testing.T) {
 	f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{})

@@ -89,6 +89,29 @@ func TestTakedownErasesBytesFromEveryReplica(t *testing.T) {
 	f.checkReplica(2)
 }
 
+// The state holds the segments of a large write between its blocks, and checkpoints write them to its files.
+func TestTakedownErasesTheSegmentsOfALargeWrite(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{
+		CheckpointInterval: config.Duration(20 * time.Millisecond), PurgeInterval: config.Duration(time.Second),
+	}})
+	text, directory := rand.Text(), checkpoint.GetPaths(f.Replicas[0].Directory).State
+	var posts, takedowns []proofjoin.Operation
+	for number := range 60 {
+		padding := make([]byte, 11_000)
+		_, _ = rand.Read(padding) // It never returns an error.
+		posts = append(posts, social.PutPost(social.Draft{ID: fmt.Sprint(number), Owner: "admin", Topic: "t", Text: text + base64.StdEncoding.EncodeToString(padding)}))
+		takedowns = append(takedowns, proofjoin.Takedown("posts", proofjoin.Fields{"id": fmt.Sprint(number)}))
+	}
+	f.mustWrite(f.admin, posts...)
+	f.waitForFiles(directory, text, true)
+	f.mustWrite(f.admin, takedowns...)
+	f.waitForFiles(directory, text, false)
+	// A write that is rejected after the purge has segments too.
+	f.requireRejection("key_deleted", f.admin, posts...)
+	f.waitForFiles(directory, text, false)
+}
+
 // A state sync or a restore can install a state below the height of the last purge.
 func TestPurgeRecordAboveTheStateHidesNoTakedown(t *testing.T) {
 	t.Parallel()
