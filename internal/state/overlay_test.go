@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -20,6 +21,23 @@ type recordedBlock struct {
 	input     state.Input
 	root      trie.Hash
 	workBytes int
+	work      work.Units
+	// deferredAllowances also shows which writes were deferred.
+	deferredAllowances []work.Units
+}
+
+// recordBlock returns the fixture's last block, which had input and effects.
+func (f *fixture) recordBlock(input state.Input, effects *state.Effects) recordedBlock {
+	return recordedBlock{input, f.store.Latest().Root(), effects.WorkBytes, effects.Work, effects.DeferredAllowances}
+}
+
+// compareWith returns an error unless another execution of b has the same root and work.
+func (b *recordedBlock) compareWith(root trie.Hash, effects *state.Effects) error {
+	if root != b.root || effects.WorkBytes != b.workBytes || effects.Work != b.work || !slices.Equal(effects.DeferredAllowances, b.deferredAllowances) {
+		return fmt.Errorf("block %d has root %x, %d bytes and %d units of work and the deferred allowances %v, expected %x, %d, %d and %v",
+			b.input.Height, root, effects.WorkBytes, effects.Work, effects.DeferredAllowances, b.root, b.workBytes, b.work, b.deferredAllowances)
+	}
+	return nil
 }
 
 // recordHistory returns random blocks among which are repeated writes, a write limit, membership changes,
@@ -27,7 +45,7 @@ type recordedBlock struct {
 func recordHistory(t *testing.T, seed int, options state.Options) (blocks []recordedBlock) {
 	f, g, m := newHistory(t, seed, options)
 	f.onBlock = func(input state.Input, effects *state.Effects) {
-		blocks = append(blocks, recordedBlock{input, f.store.Latest().Root(), effects.WorkBytes})
+		blocks = append(blocks, f.recordBlock(input, effects))
 	}
 	f.rules, f.jobRandom = state.RulesVersion1, rand.New(rand.NewPCG(uint64(seed), 4))
 	f.executeBlock(f.signWrite("admin", write.Operation{Kind: write.SetWriteLimit, Account: &write.Account{Owner: "ann", WriteLimit: 3}}))
@@ -102,8 +120,5 @@ func (f *fixture) commitAndCompare(group *state.PreparedGroup, expected recorded
 		return err
 	}
 	f.store.ExpireBefore(snapshot)
-	if snapshot.Root() != expected.root || effects.WorkBytes != expected.workBytes {
-		return fmt.Errorf("block %d has root %x and work %d, expected %x and %d", expected.input.Height, snapshot.Root(), effects.WorkBytes, expected.root, expected.workBytes)
-	}
-	return nil
+	return expected.compareWith(snapshot.Root(), effects)
 }

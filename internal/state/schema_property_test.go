@@ -231,7 +231,7 @@ func runChangeHistory(t *testing.T, seed int) (events map[string]bool) {
 	h.applySchemaToModel(genesis)
 	var blocks []recordedBlock
 	h.onBlock = func(input state.Input, effects *state.Effects) {
-		blocks = append(blocks, recordedBlock{input, h.store.Latest().Root(), effects.WorkBytes})
+		blocks = append(blocks, h.recordBlock(input, effects))
 	}
 	for range 15 {
 		h.executeRandomBlock(0)

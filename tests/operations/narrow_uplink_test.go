@@ -59,10 +59,9 @@ func startThrottledProxy(t *testing.T, target string, uplink *rate.Limiter) stri
 	return listener.Addr().String()
 }
 
-// The leader's uplink of 10 Mbit/s needs 2.4 s for the three copies of the write, and its followers wait 1.4 s for a commit.
-func TestLargeWriteOnNarrowUplinksCausesNoElection(t *testing.T) {
-	t.Parallel()
-	const uplinkBytesPerSecond, postCount, textBytes = 1_250_000, 62, 16_000
+// startNarrowFixture starts 4 voters, each with an uplink of 10 Mbit/s to the others.
+func startNarrowFixture(t *testing.T) *fixture {
+	const uplinkBytesPerSecond = 1_250_000
 	running := clustertest.Init(t, cluster.InitOptions{Replicas: 4})
 	for _, process := range running.Replicas {
 		loaded, uplink := loadConfig(t, process), rate.NewLimiter(uplinkBytesPerSecond, 4*uplinkPacketBytes)
@@ -73,15 +72,28 @@ func TestLargeWriteOnNarrowUplinksCausesNoElection(t *testing.T) {
 		requireNoError(t, loaded.Save(process.Directory))
 	}
 	clustertest.StartAll(t, running)
-	f := newFixture(t, running, proofjoin.Options{})
-	key := f.createAccounts(1)[0]
-	hasLeader := func(status api.Status) bool { return status.Leader != nil }
-	term := f.waitForStatus(0, "knows a leader", hasLeader).Term
+	return newFixture(t, running, proofjoin.Options{})
+}
 
+// listLargeOperations returns a write of 1 MB for key. A second execution would fail its conditions.
+func listLargeOperations(key *proofjoin.Key) []proofjoin.Operation {
+	const postCount, textBytes = 62, 16_000
 	var posts []proofjoin.Operation
 	for number := range postCount {
 		posts = append(posts, social.PutPost(social.Draft{ID: fmt.Sprint(number), Owner: key.Account, Topic: "t", Text: strings.Repeat("x", textBytes)}).IfAbsent())
 	}
+	return posts
+}
+
+// The leader's uplink of 10 Mbit/s needs 2.4 s for the three copies of the write, and its followers wait 1.4 s for a commit.
+func TestLargeWriteOnNarrowUplinksCausesNoElection(t *testing.T) {
+	t.Parallel()
+	f := startNarrowFixture(t)
+	key := f.createAccounts(1)[0]
+	hasLeader := func(status api.Status) bool { return status.Leader != nil }
+	term := f.waitForStatus(0, "knows a leader", hasLeader).Term
+
+	posts := listLargeOperations(key)
 	var largeWrite sync.WaitGroup
 	ctx, finish := context.WithCancel(t.Context())
 	start := time.Now()
@@ -101,5 +113,44 @@ func TestLargeWriteOnNarrowUplinksCausesNoElection(t *testing.T) {
 	t.Logf("the large write took %v, beside %d small ones", time.Since(start), smallCount)
 	if finalTerm := f.waitForStatus(0, "knows a leader", hasLeader).Term; finalTerm != term {
 		t.Errorf("the term is %d, expected %d", finalTerm, term)
+	}
+}
+
+// The replica that received the write has acknowledged its upload before the first segment.
+func TestSplitWriteAppliesOnceIfAReplicaFailsBetweenItsSegments(t *testing.T) {
+	t.Parallel()
+	for name, killsLeader := range map[string]bool{"leader": true, "receiver": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startNarrowFixture(t)
+			key := f.createAccounts(1)[0]
+			leader := f.findLeader()
+			receiver, other := (leader+1)%len(f.Replicas), (leader+2)%len(f.Replicas)
+			client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: []string{f.getEndpoint(receiver), f.getEndpoint(other)}, Timeout: 25 * time.Second})
+			forwardedCount := f.fetchCounter(receiver, "writes_forwarded_total")
+			pending, err := client.NewSession().Submit(t.Context(), key, listLargeOperations(key)...)
+			requireNoError(t, err)
+			clustertest.WaitUntil(t, "two segments are stored", func() error {
+				// Each segment counts as a write, and so does the creation of the account.
+				if count := f.fetchCounter(other, "writes_executed_total"); count < 3 {
+					return fmt.Errorf("%d writes have executed, expected at least 3", count)
+				}
+				return nil
+			})
+			killed := receiver
+			if killsLeader {
+				killed = leader
+			} else if f.fetchCounter(receiver, "writes_forwarded_total") == forwardedCount {
+				killed = other
+			}
+			f.Replicas[killed].Kill()
+			_, err = pending.Wait(t.Context())
+			requireNoError(t, err)
+
+			// The killed replica replays all segments, and stops if its root differs.
+			f.startReplicas(killed)
+			f.mustWriteProfiles(1)
+			f.requireAcknowledged(killed)
+		})
 	}
 }
