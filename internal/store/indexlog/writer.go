@@ -7,6 +7,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -21,6 +22,9 @@ type Writer struct {
 	encoder recordEncoder
 	summary summary
 	id      []byte
+	// levels and lines are the buffers of prefetchChanges.
+	levels [2][]node.Reference
+	lines  []slab.Address
 }
 
 // WriteLeaves saves leaves, which form a subtree with this digest, as a partition that no later checkpoint extends before it is loaded.
@@ -102,8 +106,31 @@ func (p *partitionPass) encode(subtree node.Reference) ([]byte, error) {
 	p.writer.encoder.reset()
 	p.writer.summary.reset()
 	p.nextOrdinal = 0
+	p.prefetchChanges(subtree)
 	p.byteCount = p.addSubtree(subtree)
 	return p.writer.encoder.finish(), p.err
+}
+
+// prefetchChanges visits the nodes that addSubtree will visit, level by level, so that their cache misses overlap.
+func (p *partitionPass) prefetchChanges(subtree node.Reference) {
+	w := p.writer
+	level, next := append(w.levels[0][:0], subtree), w.levels[1]
+	for len(level) > 0 {
+		next = next[:0]
+		w.lines = w.lines[:0]
+		for _, reference := range level {
+			if reference.GetType() == node.StubType {
+				w.lines = append(w.lines, slab.Address(reference)+slab.Address(node.InnerBytes)) // The rest of the stub.
+			} else if inner := reference.GetInner(); p.findNode(inner) < 0 {
+				left, right := inner.Children[0].Load(), inner.Children[1].Load()
+				next = append(next, left, right)
+				w.lines = append(w.lines, slab.Address(left), slab.Address(right))
+			}
+		}
+		slab.PrefetchLines(w.lines)
+		level, next = next, level
+	}
+	w.levels = [2][]node.Reference{level, next}
 }
 
 // appendRecord returns the partition of the last call of encode, whose result is content.
