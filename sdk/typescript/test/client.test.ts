@@ -342,7 +342,7 @@ test("three refusals end a call, and overload gets few retries", async () => {
   assert.ok(repeating.requests.length <= 6, `${repeating.requests.length} requests`);
   const overloaded = createMockClient([refuseWith(6, 429)], { timeoutMs: 500 });
   await assert.rejects(readFeed(overloaded.session, FEED), OverloadedError);
-  assert.ok(overloaded.requests.length <= 6, `${overloaded.requests.length} requests`);
+  assert.ok(overloaded.requests.length <= 5, `${overloaded.requests.length} requests`);
 });
 
 test("a timeout, an abort and close each end a call and abort its request", async () => {
@@ -357,8 +357,6 @@ test("a timeout, an abort and close each end a call and abort its request", asyn
     };
     const { client, session } = createMockClient([recordSignal], { timeoutMs: cause === "timeout" ? 20 : 1_000_000 });
     await assert.rejects(readFeed(session, FEED, { signal: controller.signal }), { code: "unavailable" });
-    // After a timeout, a small request runs until it is silent, so that its connection is reused.
-    if (cause === "timeout") await once(signals[0] as AbortSignal, "abort");
     assert.deepEqual(
       signals.map(({ aborted }) => aborted),
       [true],

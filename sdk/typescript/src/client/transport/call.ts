@@ -208,9 +208,9 @@ export class Call<T> {
     return now;
   }
 
-  private takeBackoffMs(): number {
+  private takeBackoffMs(growthFactor = 2): number {
     const delayMs = (this.backoffMs * (1 + Math.random())) / 2;
-    this.backoffMs = Math.min(2 * this.backoffMs, MAX_BACKOFF_MS);
+    this.backoffMs = Math.min(growthFactor * this.backoffMs, MAX_BACKOFF_MS);
     return delayMs;
   }
 
@@ -350,7 +350,8 @@ export class Call<T> {
     const paysNow = kind === "overloaded" && request.class === "read";
     if (paysNow && !this.table.spendBudget()) return Infinity;
     this.isRetryPaid = paysNow;
-    return this.takeBackoffMs();
+    // One user's calls rarely exhaust the budget, so only the backoff limits their retries.
+    return this.takeBackoffMs(paysNow && this.table.options.activeEndpoints === 0 ? 4 : 2);
   }
 
   private isRefusalFinal({ code }: ProofjoinError): boolean {
@@ -369,9 +370,11 @@ export class Call<T> {
     this.reserved?.finish();
     // The next call must not start at the same endpoint, even if this one has ended before a hedge.
     if (deadline.isExpired && pending[0] && request.class !== "background") pending[0].target.responseTime = -performance.now() - 2;
+    // Only a penalty moves a client from an active endpoint, and that needs the attempt to stay silent after the timeout.
+    const awaitsSilence = deadline.hasTimedOut && this.table.options.activeEndpoints > 0;
     for (const attempt of pending) {
-      if (deadline.isExpired && !deadline.hasTimedOut) attempt.cancel();
-      else attempt.detach(deadline.hasTimedOut);
+      attempt.detach(deadline.hasTimedOut);
+      if (deadline.isExpired && !awaitsSilence) attempt.cancel();
     }
   }
 }
