@@ -63,6 +63,8 @@ The second row extrapolates to about 12,000 writes/s on 8 cores by CPU time alon
 
 The evictor now wakes the cleaner only after a sixteenth of the allowed garbage has been written, and not after each step. That and the budget of deltas were not measured alone.
 
+**Tried and dropped:** merging each delta above the mean when its leaf is evicted, once the budget is exceeded, which would save the read of the present sweep. The deltas stayed below the budget in the runs that compared the two, so nothing is known of its gain.
+
 ## Open
 
 - **A merge returns little memory to the kernel until a restart.** The remaining inner nodes are scattered over the chunks of small blocks. In the run above, the heap kept 226 MiB for a cache of 154, and the process 415 MB for a setting of 403. After a restart it had 370 to 387.

@@ -83,13 +83,12 @@ All of the above and [pruning](pruned-fragments.md), one run each on new data, w
 ## Open
 
 - **13 B a document does not work.** The index takes 15 B and is not evictable. With 752 MiB, the cache is 323 MiB and the index 705, so no leaf stays cached. Giving the blocks in progress
-  100 MiB above the index did not help: 25 to 120 writes/s, 467 feeds/s, and 1,377 MB resident. That change was dropped. Only a smaller index can reach this size.
+  100 MiB above the index did not help: 25 to 120 writes/s, 467 feeds/s, and 1,377 MB resident. That change was dropped. Only a smaller index can reach this size; [index-size.md](index-size.md) has it.
 - **Small settings leave little for leaves.** `old-deletions` with 20 million documents and 1,200 MiB has a cache of 726 MiB: 340 of index, 125 to 240 of reserve under overload, and 110 to 240 of leaves.
   It took 2,500 and 4,700 writes/s at 10 to 17 reads each, with read p99 of 3.5 s and 50 ms, before the last change above. A quarter of the queries' loads found no room.
   An evicted leaf waits for two or three blocks, so smaller blocks would help.
 - The Go heap has 190 to 360 MB of live data under a limit of 423, and collected 7 times a second in one overload. The checkpoint's fingerprints take 45 MB of it, and grow with the index.
   The cache was not made to lend or borrow, because its chunks cannot be returned on demand. Resident memory stayed below 2,270 of 2,400 MiB, and the slab within 105% of its limit.
 - Deltas grew the index from 590 to 770 MiB over these runs, at the expense of the leaves.
-- Each step of the evictor wakes the cleaner, which lists all segments: a fifth of all allocations.
 - The 7.9 s above came with idle processors and rounds of 2 ms. The server's limit on reads during an execution lag is the likely cause; it was not traced.
 - `PrefetchPrefix` concerns the CPU cache, not the disk, and was not measured again.

@@ -103,7 +103,7 @@ before their use; no trace was taken. With leaves of 16 KiB, one of two runs col
 
 - Pruning. It shrinks what a miss caches and retires, and a load that hashes only the needed groups would cut its time. A reader cannot replace a pruned subtree with one compare-and-swap, because a commit may be deriving from it; that case needs the queue for the writer.
 - An evicted leaf waits for its snapshot to expire, though only the readers in progress can still hold it. Those leaves are most of the reserve (calculated).
-- The index takes 16 B a document with these leaves, and is never evicted. With less memory than that, the replica exceeds its setting.
+- The index takes 16 B a document with these leaves, and is never evicted. With less memory, [the leaves grow](index-size.md).
 
 ## Designs for the later steps
 
