@@ -22,8 +22,8 @@ My first test of the first bug passed. It reopened the store, which sealed the o
 
 ## New tests
 
-`TestConcurrentUseOfPrunedLeaves` runs small commits and proofs of 30 shared keys beside pruning, eviction, cleaning, a purge, power losses, and checkpoints that outlast their snapshots. Freed memory is poisoned.
-It passed 300 seeds (`-stress-seeds`). I then broke the store on purpose, with one run of each test:
+`TestConcurrentUseOfPrunedLeaves` runs small commits and proofs of 30 shared keys beside pruning, eviction, cleaning, merges of leaves, a purge, power losses, and checkpoints that outlast their snapshots. Freed memory is poisoned.
+It passed 300 seeds (`-stress-seeds`), before and after the [merges](index-size.md) were added. Before that, I broke the store on purpose, with one run of each test:
 
 | Mutation | The new test | `TestConcurrentFaults` |
 |---|---|---|
@@ -44,11 +44,13 @@ before the end. So every damaged byte is detected in a shorter record, and other
 ## Real replicas
 
 A 32-vCPU guest had a load average of 20 to 220 from other work, so the times mean little. The data was on a file system in memory, which excludes direct I/O to a disk. The first row and the first power-loss run preceded the two fixes.
+Only the runs that say so had the leaf limit that follows the cache.
 
 | Check | Result |
 |---|---|
 | `large-app.json`, 1.8 million documents, 192 MiB, 1,000 writes/s for 180 s, `kill -9` six times | 0 of 3,000 answers wrong, 0 of 182,882 writes lost, and `check` passes. 240 of 207,700 calls were refused. The cleaner copied nothing |
 | The same with 0.3 million, 128 MiB and 1,500 writes/s, on two contended vCPUs | Overloaded: 59% of the calls failed. 0 of 973 answers wrong, with 2,027 inconclusive; 0 of 137,814 writes lost; `check` passes. The cleaner ran. Resident memory reached 147 MiB |
+| With that limit: 2.2 million documents, loaded for 4 GiB and served with 160 MiB, 500 writes/s for 100 s, `kill -9` six times | Merges shrank the index from 33 to 24 MB. 0 of 3,000 answers wrong, 0 of 51,543 writes lost, and `check` passes. 2 of 65,391 calls were refused |
 | A takedown under 500 writes/s at 128 MiB | Two versions of a post's text and its topic, which is in keys, were in the store's files before the purge and in none afterwards. Another post's text remained |
 | A directory of each release with 0.5 million documents, left by `kill -9`. The new binary was killed three times during its start | The release's own `export` gives the same lines before and after. `check` passes, and the old binary refuses the directory |
 | A backup of each release | It restores with the same export, and `check` passes |
@@ -60,6 +62,7 @@ The power-loss harness runs four replicas with 128 MiB on a file system that dro
 | 30,000 | 20 power losses; periods of `ENOSPC`, `EIO` and `EMFILE` | Passed |
 | 150,000 | 8 power losses; `ENOSPC` and `EIO`; a zeroed and an unreadable sector | No wrong answer or lost write, but **no new height for 11 s**, and 1,320 of 16,633 calls failed |
 | 150,000 | Three runs that tried to reproduce that, one with the same steps and seed; 13 power losses | Passed, with gaps of at most 1.1 s |
+| 150,000 | With the leaf limit that follows the cache: 10 power losses; `ENOSPC` and `EIO` | Passed |
 
 **That gap is unexplained**, because the run kept no logs. It began 6 s after a period of `ENOSPC` on all replicas, at a load average of 220. Clients saw the states `syncing` and `catching-up`.
 The likely cause is that the replica with the zeroed sector met it only then, while a second was still replaying after a failed sync, which leaves no quorum. A stall in the store is not ruled out.

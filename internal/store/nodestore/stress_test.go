@@ -115,7 +115,7 @@ func (s *stressedStore) runEvictorStep(t *testing.T, g generator) {
 	requireNoError(t, err)
 }
 
-// TestConcurrentUseOfPrunedLeaves runs commits and proofs of pruned leaves beside pruning, eviction, cleaning, purges and checkpoints
+// TestConcurrentUseOfPrunedLeaves runs commits and proofs of pruned leaves beside pruning, eviction, cleaning, merges, purges and checkpoints
 // that outlast their snapshots. Freed memory is poisoned. Proofs and checkpoints must equal the reference, and no memory may leak.
 func TestConcurrentUseOfPrunedLeaves(t *testing.T) {
 	const commitCount, minEventCount, maxCommitCount = 400, 20, 50_000
@@ -141,6 +141,7 @@ func TestConcurrentUseOfPrunedLeaves(t *testing.T) {
 			{"prove", s.checkProofs}, {"prove", s.checkProofs}, {"checkpoint", s.checkCheckpoint}, {"delay", s.delayCheckpoint}, {"evict", s.runEvictorStep},
 			{"prune", func(t *testing.T, _ generator) { requireNoError(t, pruneLeaves(s.Store, nil)) }},
 			{"clean", func(t *testing.T, _ generator) { succeeded(t, s.cleaner.removeGarbage(ctx, 0, 0)) }},
+			{"merge", func(t *testing.T, g generator) { succeeded(t, mergeLeaves(ctx, s.Store, 1+g.IntN(2))) }},
 		} {
 			stepGenerator := newGenerator(g.Uint64())
 			group.Go(func() {
