@@ -87,3 +87,20 @@ after 2 s of silence the next request is the last on its connection, which also 
 | The generator at 800 feeds/s, µs for a feed | 557, 471, 499, 464 | 486, 493, 482, 444 |
 
 The runs alternated on a loaded guest, and the differences are within their noise. One mutex now guards the whole state, which the second row may show; a process with many more cores was not measured.
+
+## Review
+
+**The mutex stays.** It is not held during `Prepare`, the exchange or the verification. In a profile of `BenchmarkConcurrentCalls` with 60 endpoints, the code under it took at most 1.4 of a call's 6.4 µs.
+By extrapolation that allows 700,000 calls a second without contention, and at about 480 µs for a feed, 32 cores make 67,000. The µs between calls, with a pool for each goroutine as the control:
+
+| Threads | Verification | One pool | Control |
+|---|--:|--:|--:|
+| 2, on 2 vCPUs | None | 5.7, 6.6, 5.5 | 4.8, 5.1, 4.7 |
+| 2, on 2 vCPUs | 100 µs | 56, 59, 63 | 84, 68, 65 |
+| 16, on a guest with a load average of 220 | None | 19, 25 | 9, 10 |
+| The same | 100 µs | 92, 84 | 76, 65 |
+
+The last two rows had about two cores' worth of time, and a holder of the mutex could be preempted. They do not show how a client scales on 16 free cores, which remains unmeasured.
+
+**`TestProbesAreLimited`** had become an upper bound, which a client without probes would pass. It requires exactly 96 requests again. Its case of 22 calls expected 86 before, one probe for each call.
+That limit was the cause of the known issue of outages over 7.5 s, so it stays removed, and the rate of four probes a second is the bound.

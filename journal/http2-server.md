@@ -21,7 +21,9 @@ Connections had bounded the small writes in flight. An acknowledged one has none
 
 The pair costs more than one request (below), so the SDKs use it only above 16,000 bytes.
 
-## HTTP/2
+## HTTP/2 through `net/http`
+
+This was the first design, and commit 1c661b2 has it. [The next section](#http2-in-the-event-loop) replaced it.
 
 The event loop makes the TLS handshake. If that chooses `h2`, the socket moves to the Go runtime's poller, and `net/http` gets the `tls.Conn`. A stream is a `connection` without a socket,
 so dispatch, budgets, the queue of reads, CORS, proxies, metrics and the fair eviction of connections have no second version. Only reading the header and writing the response differ.
@@ -70,7 +72,7 @@ Each change alone, in alternating runs:
 I had guessed that system calls were most of the gap, but the cork gains at most 7% of a feed. In a profile with it, the proof takes 12%, system calls 12% and encryption 8%. Most of the rest is `net/http` passing each frame between
 goroutines, and growing the stacks of new ones. A browser accepts only frames of 16 KiB, so larger ones do little for it.
 
-Closing the gap needs HTTP/2 framing in the event loop, which would also remove most of the weights. I did not build that.
+Closing the gap needs HTTP/2 framing in the event loop, which would also remove most of the weights.
 
 ### Overload
 
@@ -85,3 +87,57 @@ Closing the gap needs HTTP/2 framing in the event loop, which would also remove 
 
 The replica keeps certifying, and every request is answered or refused as overloaded. The capacity itself was 3,000 to 4,300 feeds a second with HTTP/2, against 13,000 to 27,000 with plain HTTP/1.1, so the event loop stays.
 Each client of this benchmark has one request open. I did not measure clients that multiplex hundreds.
+
+## HTTP/2 in the event loop
+
+Browsers and the Go SDK choose HTTP/2 wherever it is offered, so the costs above were those of every deployment with TLS: 2,730 active clients at 4 GiB in place of 16,384, and about four times the CPU for a feed.
+
+| Option | Outcome |
+|---|---|
+| Lower weights | Rejected. They were right: a connection with one wait took 72 KB. |
+| Tune `net/http` | The cork and the larger frames had done what its interface allows. |
+| Offer HTTP/2 only by a setting | The SDKs need it to cancel a request, and a browser for more than six. |
+| A goroutine for each connection on `Framer` | Not built. It keeps a stack and a read buffer, and wakes a thread for each request. |
+| Frames in the event loop | Chosen. It has 1,060 lines, against 412. |
+
+- **Reading.** The worker that gets a socket's event reads what has arrived. It gives `Framer` only whole frames, so that one pooled parser serves any connection, and a parked connection keeps only its header table.
+- **Streams.** A complete small request joins the worker's list of ready connections, and so runs after the socket is parked again. Running it inside the reader would let one read from disk block every stream.
+- **Writing.** The goroutine that finishes a request encrypts and sends up to 64 KiB under the connection's mutex, without a wait. Only a full window or socket starts a goroutine.
+  Encrypted bytes cannot be recalled when their stream is reset, so what the kernel has not taken has a reservation of its own. A canceled hedge therefore never closes its connection.
+- **Shares.** The connection covers one request. That share is freed under the mutex that sends the last frame, or a client at the limit could be reset for its own next request.
+
+### Memory
+
+`BenchmarkConnectionMemory`, one run: heap and stacks of each of 1,000 connections, after a feed.
+
+| | HTTP/1.1 with TLS | `net/http` | Event loop |
+|---|--:|--:|--:|
+| Idle | 8.2 KB | 48.6 KB | 9.1 KB |
+| With one wait for a feed | 20.6 KB | 71.5 KB | 22.0 KB |
+
+So a connection with one request counts as 1, and a further stream, which adds about 13 KB, as 1. An upgrade loses no client. A wait's figure includes its set of keys, which has a budget of its own.
+
+### CPU
+
+`BenchmarkProtocols`, in µs. The cluster and the client shared 2 vCPUs of an Intel Xeon guest with a load average of 140 to 200. The two versions alternated.
+
+| Server | Client | Feed | Write | Upload and wait |
+|---|---|--:|--:|--:|
+| HTTP/1.1 with TLS | Minimal | 43, 54, 55 | 105, 93, 139 | 145, 143, 280 |
+| `net/http` | Minimal | 177, 136, 121 | 208, 215, 157 | 288, 280, 229 |
+| Event loop | Minimal | 56, 53, 53 | 91, 107, 116 | 138, 122, 157 |
+| `net/http` | Go's | 256, 226, 151 | 228, 235, 166 | 386, 334, 276 |
+| Event loop | Go's | 75, 70, 90 | 106, 108, 222 | 142, 128, 186 |
+
+With clients of equal cost, a feed takes 1.0 to 1.3 times the CPU of HTTP/1.1. **With Go's client it takes 1.3 to 1.8 times.** That client acknowledges a body with window updates as it reads, and each wakes the loop. It also saturates the shared cores.
+In profiles of 59 µs against 34, the proof took 12 µs in both, encryption and its copies 12 against 10, and the send 7 against 6. Reading took 7 against 2, and parsing frames 6. I did not measure a browser's cost.
+
+At three times the capacity, 1,000 connections got 108, 101 and 75% of it, and 4,000 got 118% in one run. The root was at most 0.3 s old. The client limited the capacity, to 6,900 to 8,500 feeds a second.
+
+### What went wrong
+
+- My first comparison showed no gain. The old test binary builds its replica from the directory in which it was compiled, which by then had the new code.
+- `Expect: 100-continue` on a request that ended with its header reached the writer of HTTP/1.1, and ended the process. The random frames had no unusual header fields, and I found it by reading. They have them now.
+- The first memory figures for waits equalled those of idle connections. Those waits named an old height, and had returned at once.
+
+Go's client, Chromium and scripted frames run in the tests. curl, Node's `http2` and the GOAWAY after 90 s of idleness were checked once by hand. Safari, Firefox and OkHttp have not run, and the path for macOS is only compiled.

@@ -24,13 +24,21 @@ Passing the vectors was not enough: ten of the SDK's earlier scenarios failed on
 | A busy cluster declines one request | A client without active endpoints was declined at each in turn | No attempt is declinable while any endpoint is busy. That lasts 1 s, and lasted 10 s before. |
 | A body that arrives whole after 700 ms is not hedged | Only parts counted as progress | Headers postpone a hedge for 2 s. |
 | A trickled nonce does not postpone the hedge | It counted as a download | It does not. |
-| An overloaded read makes at most 5 requests in 500 ms | The backoff doubles, and grew fourfold before | **Now 6.** The budget bounds the total over all calls, which nothing did. |
-| A timeout aborts its request at once | A small request runs for 2 s, to keep its connection | **Accepted.** An abort and `close` still cancel at once. |
+| An overloaded read makes at most 5 requests in 500 ms | The backoff doubles, and grew fourfold before | At first 6, now [restored](#two-limits-restored). |
+| A timeout aborts its request at once | A small request runs for 2 s, to keep its connection | At first accepted, now [restored](#two-limits-restored). |
 
 My first fix of the search let one call search for all. It failed three other scenarios: if that call is invalid, it finds the live endpoint, is refused, and nobody learns of it.
 
 A browser queues requests beyond six connections, which the policy's slots cannot see. The old rule that cancels one silent attempt stays, now only if six requests are open at the endpoint. With the policy's upload times it
 also covers six requests of 20 KB, which was a known issue. Six dropped idle connections of HTTP/1.1 still cost a write its timeout, because `fetch` cannot close them.
+
+## Two limits restored
+
+Both rules of the shared policy suit a client with active endpoints and many calls. The default client has neither, so it follows its earlier rules, and both tests have their earlier limits.
+
+- **The backoff of an overloaded read grows fourfold.** The budget pays for 200 retries, which one user rarely reaches, so with many users only the backoff limits the load. Its least delays give 4 requests in 500 ms, and doubling gives 6. Go's reads doubled before too, and still do.
+- **A timeout aborts at once.** The request held one of a browser's six connections for up to 2 s more, and kept Node running. I first aborted in every client, and three vectors failed. Two differed only in the time of the cancellation.
+  In `short-timeout`, calls kept going to the silent endpoint, because only an attempt that stays silent for 2 s penalizes an active one. The default client leaves that endpoint by its response time.
 
 ## A large answer on a slow link
 

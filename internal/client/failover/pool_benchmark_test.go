@@ -34,6 +34,7 @@ func BenchmarkConcurrentCalls(b *testing.B) {
 	for _, verificationTime := range []time.Duration{0, 100 * time.Microsecond} {
 		verify := func(*failover.Response) error {
 			for start := time.Now(); time.Since(start) < verificationTime; {
+				continue // A sleep would free the processor.
 			}
 			return nil
 		}
