@@ -200,6 +200,9 @@ func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Fa
 	if failure.Kind != declined {
 		c.recordWorst(failure)
 	}
+	if failure.Kind == Overloaded && c.class == Write {
+		c.table.overload.recordRefusal(failure, now)
+	}
 	if failed.awaitedUpload == c.upload && failed.showsLostUpload() {
 		c.upload = nil
 	}
@@ -220,6 +223,8 @@ func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Fa
 	switch isOver := isExhausted && c.countPending() == 0; {
 	case failure.Kind == Refused && (isOver || c.isRefusalFinal(failure)):
 		return failure
+	case isOver && c.worst.Kind == Pending && c.isShed(failure.Kind, now):
+		return c.table.overload.lastRefusal
 	case isOver:
 		return c.worst
 	}
@@ -236,7 +241,13 @@ func (c *call) recordWorst(failure *Failure) {
 	}
 }
 
-// scheduleRetry sets retryTime. An overloaded read with nowhere to go and no budget gets none: waiting would prolong the overload.
+// isShed reports whether a lasting overload explains the failure of a write. A request that the leader sheds in part fails as Pending.
+func (c *call) isShed(kind Kind, now instant) bool {
+	return c.class == Write && (kind == Overloaded || kind == Pending) && c.table.overload.isLasting(now)
+}
+
+// scheduleRetry sets retryTime. An overloaded read or a shed write with nowhere to go and no budget gets none: waiting would
+// prolong the overload, and hide it from the caller until the timeout.
 func (c *call) scheduleRetry(kind Kind, now instant) (isScheduled bool) {
 	next := c.chooseTarget(now)
 	isPromising := next.isHealthy(c.class, now) && (c.countUses(next, now) == 0 || kind == Refused && c.mayUseLoadBalancers())
@@ -249,6 +260,11 @@ func (c *call) scheduleRetry(kind Kind, now instant) (isScheduled bool) {
 		c.isRetryPaid = true
 	case c.hedgeBase.isPending && c.hedgeBase.isLarge():
 		c.retryTime = never // A hedge takes its place once the upload has had its time.
+	case c.isShed(kind, now) && !next.isHealthy(c.class, now):
+		c.backoff, c.retryTime = maxBackoff, never
+		if c.isRetryPaid = c.table.spendBudget(); c.isRetryPaid {
+			c.retryTime = now + c.takeBackoff()
+		}
 	case kind == Overloaded && c.class == Write:
 		c.backoff = maxBackoff
 		c.retryTime += c.takeBackoff()

@@ -42,6 +42,11 @@ const (
 	attemptCost = 10
 	maxBudget   = 200 * attemptCost
 
+	// A write overload that is shorter than lastingOverloadTime may be only the backlog of an outage, which has also emptied
+	// the budget. An overload ends after overloadTimeout without a refusal.
+	lastingOverloadTime = 3 * time.Second
+	overloadTimeout     = 5 * time.Second
+
 	// WriteSlotFactor scales Config.MaxInFlight for writes, which each last a block or two.
 	WriteSlotFactor = 4
 	maxQueueLength  = 16_384

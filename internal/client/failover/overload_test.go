@@ -155,6 +155,30 @@ func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
 	})
 }
 
+// A caller that learns of an overload only at its timeout cannot shed its own load.
+func TestWriteFailsAtOnceInALastingOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newWriteFleet(t, 2)
+		replicas.setFault(2, refuse(api.Overloaded))
+		var calls sync.WaitGroup
+		var promptCount atomic.Int64
+		const warmUpCount, callCount = 1500, 1000
+		for number := range warmUpCount + callCount {
+			calls.Go(func() {
+				start := time.Now()
+				failure, ok := errors.AsType[*failover.Failure](call(t.Context(), pool, ""))
+				if number >= warmUpCount && ok && failure.Kind == failover.Overloaded && time.Since(start) <= 1500*time.Millisecond {
+					promptCount.Add(1)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if calls.Wait(); promptCount.Load() < callCount*95/100 {
+			t.Errorf("%d of %d calls failed as overloaded within 1.5s, expected 95%%", promptCount.Load(), callCount)
+		}
+	})
+}
+
 // The backlog of an outage is six times the limit of attempts, and new calls take 70% of the capacity.
 func TestBriefStallDelaysNoReadByMuchMoreThanItsLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

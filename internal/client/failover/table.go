@@ -36,6 +36,25 @@ type table struct {
 	budget    int
 	lastRoute uint32
 	lanes     [classCount]lane
+	overload  writeOverload
+}
+
+// writeOverload is the latest series of writes that were refused as overloaded. It belongs to the cluster, because the leader
+// sheds writes whichever replica receives them.
+type writeOverload struct {
+	start, end  instant
+	lastRefusal *Failure
+}
+
+func (o *writeOverload) recordRefusal(refusal *Failure, now instant) {
+	if now >= o.end {
+		o.start = now
+	}
+	o.end, o.lastRefusal = now+overloadTimeout, refusal
+}
+
+func (o *writeOverload) isLasting(now instant) bool {
+	return now < o.end && now-o.start >= lastingOverloadTime
 }
 
 // lane is the shared state of one class.

@@ -303,6 +303,7 @@ export class Call<T> {
     const isFirstOutdated = kind === "outdated" && !this.attempts.some(({ failureKind }) => failureKind === "outdated");
     this.lastKind = failed.failureKind = kind;
     if (kind !== "declined") this.recordFailure(failed, kind, error);
+    if (kind === "overloaded" && this.request.class === "write") this.table.overload.recordRefusal(error, now);
     const showsLostUpload = kind === "pending" || (kind === "overloaded" && failed.target === this.upload?.target);
     if (failed.awaitedUpload === this.upload && showsLostUpload) this.upload = undefined;
     if (isFirstOutdated && hasAttemptsLeft) {
@@ -316,7 +317,13 @@ export class Call<T> {
     this.retryTime = hasAttemptsLeft ? now + this.takeRetryDelayMs(kind, now) : Infinity;
     const isOver = this.retryTime === Infinity && this.pending.length === 0;
     if (kind === "refused" && (isOver || this.isRefusalFinal(error))) throw error;
-    if (isOver) throw this.worst?.error ?? error;
+    const isExplainedByOverload = this.worst?.precedence === KINDS.indexOf("pending") && this.isShed(kind, now);
+    if (isOver) throw (isExplainedByOverload ? this.table.overload.lastRefusal : this.worst?.error) ?? error;
+  }
+
+  /** Whether a lasting overload explains the failure of a write. A request that the leader sheds in part fails as pending. */
+  private isShed(kind: FailureKind, now: number): boolean {
+    return this.request.class === "write" && (kind === "overloaded" || kind === "pending") && this.table.overload.isLasting(now);
   }
 
   private recordFailure({ target: { url } }: Attempt, kind: Exclude<FailureKind, "declined">, error: ProofjoinError): void {
@@ -330,7 +337,7 @@ export class Call<T> {
     this.request.onFailure?.(error);
   }
 
-  /** Returns Infinity if a hedge takes the retry's place, or if an overloaded read has nowhere to go and no budget. */
+  /** Returns Infinity if a hedge takes the retry's place, or if an overloaded read or a shed write has nowhere to go and no budget. */
   private takeRetryDelayMs(kind: FailureKind, now: number): number {
     const { attempts, hedgeBase, request } = this;
     if (kind === "outdated") for (const attempt of this.pending) attempt.detach(false);
@@ -339,11 +346,16 @@ export class Call<T> {
       return 0;
     }
     if (hedgeBase?.isPending && hedgeBase.uploadMs > 0) return Infinity;
+    const next = this.chooseTarget(now);
+    if (this.isShed(kind, now) && !next.isHealthy(request.class, now)) {
+      this.backoffMs = MAX_BACKOFF_MS;
+      this.isRetryPaid = this.table.spendBudget();
+      return this.isRetryPaid ? this.takeBackoffMs() : Infinity;
+    }
     if (kind === "overloaded" && request.class === "write") {
       this.backoffMs = MAX_BACKOFF_MS;
       return this.takeBackoffMs();
     }
-    const next = this.chooseTarget(now);
     const isUntried = this.countUses(next, now) === 0 || (kind === "refused" && this.mayUseLoadBalancers);
     const isPromising = isUntried && next.isHealthy(request.class, now) && attempts.length < MAX_REFUSER_COUNT;
     if (isPromising || (attempts.length === 1 && kind !== "overloaded")) return 0;

@@ -15,6 +15,10 @@ const MAX_PENALTY_DOUBLINGS = 4;
 /** Each call earns 1, so the attempts that the budget pays for add at most 10% to the load after an initial burst. */
 const ATTEMPT_COST = 10;
 export const MAX_BUDGET = 200 * ATTEMPT_COST;
+/** A shorter write overload may be only the backlog of an outage, which has also emptied the budget. */
+const LASTING_OVERLOAD_MS = 3000;
+/** An overload ends after this time without a refusal. */
+const OVERLOAD_TIMEOUT_MS = 5000;
 const SLOT_FACTORS = { read: 1, write: 4, background: Infinity };
 /** Once the oldest read has queued for this fraction of its timeout, it gets this fraction of the slots. */
 const QUEUE_DIVISOR = 16;
@@ -72,8 +76,26 @@ export class Endpoint {
   }
 }
 
+/** The latest series of writes that were refused as overloaded. The leader sheds writes whichever replica receives them. */
+class WriteOverload {
+  private start: number = 0;
+  private end: number = 0;
+  lastRefusal: ProofjoinError | undefined;
+
+  recordRefusal(refusal: ProofjoinError, now: number): void {
+    if (now >= this.end) this.start = now;
+    this.end = now + OVERLOAD_TIMEOUT_MS;
+    this.lastRefusal = refusal;
+  }
+
+  isLasting(now: number): boolean {
+    return now < this.end && now - this.start >= LASTING_OVERLOAD_MS;
+  }
+}
+
 /** The state that all calls of a client share: the health table, the budget and the queues. */
 export class HealthTable {
+  readonly overload: WriteOverload = new WriteOverload();
   endpoints: readonly Endpoint[] = [];
   /** The number of endpoints that have not left the cluster. */
   memberCount = 0;
