@@ -16,8 +16,8 @@ import (
 
 // The first byte of a message of relay.ChannelWrites.
 const (
-	// kindRequest goes to the leader. It has a request id of 8 bytes, the milliseconds until the call's deadline or 0, the number and the indexes of the
-	// unauthorized writes as uvarints, the same for the writes of recovery keys, and a state.Block.
+	// kindRequest goes to the leader. It has a request id of 8 bytes, 1 if the sender's gate is limiting or else 0, the milliseconds until the call's deadline or 0,
+	// the number and the indexes of the unauthorized writes as uvarints, the same for the writes of recovery keys, and a state.Block.
 	kindRequest = iota
 	// kindRefusal answers it only if the leader will not propose a write. For each flow.Refusal, it has the
 	// request id, and a uvarint of twice the write's index, plus 1 if the refusal IsAccountOnly.
@@ -36,6 +36,8 @@ type forwardedRequest struct {
 	keyIndexes flow.KeyIndexes
 	// deadline is that of the client's call, or zero.
 	deadline time.Time
+	// isLimited is flow.Origin.IsLimited.
+	isLimited bool
 	// hasRefusals is signaled when refusedIndexes, which forwardedRequests.mutex guards, has grown.
 	hasRefusals    chan struct{}
 	refusedIndexes []int
@@ -98,6 +100,11 @@ func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, conte
 // encode returns a message of kindRequest. content holds the writes of f.
 func (f *forwardedRequest) encode(content *state.Block) []byte {
 	payload := binary.BigEndian.AppendUint64([]byte{kindRequest}, f.id)
+	var limitedFlag byte
+	if f.isLimited {
+		limitedFlag = 1
+	}
+	payload = append(payload, limitedFlag)
 	var timeoutMilliseconds int64
 	if !f.deadline.IsZero() {
 		timeoutMilliseconds = max(time.Until(f.deadline).Milliseconds(), 1)
@@ -115,6 +122,7 @@ func (f *forwardedRequest) encode(content *state.Block) []byte {
 // readForwardedRequest reads the content of a message of kindRequest. The results are valid unless reader has failed.
 func readForwardedRequest(reader *codec.Reader) (origin flow.Origin, keyIndexes flow.KeyIndexes, content *state.Block) {
 	origin.RequestID = reader.ReadUint64()
+	origin.IsLimited = reader.ReadCount("flag of a limiting gate", 1) == 1
 	if milliseconds := reader.ReadCount("timeout", int(api.MaxCallTimeout.Milliseconds())); milliseconds > 0 {
 		origin.Deadline = time.Now().Add(time.Duration(milliseconds) * time.Millisecond)
 	}

@@ -29,7 +29,7 @@ func TestRefusalReachesItsRequestAndTheGate(t *testing.T) {
 		forwarded, request := openTestRequest()
 		gate, start, reader := &flow.Gate{}, time.Now(), codec.NewReader(append(binary.BigEndian.AppendUint64(nil, request.id), code))
 		forwarded.addRefusals(&reader, gate)
-		indexes, isAnnAdmitted := forwarded.takeRefusals(request), gate.Admit(start, request.writes[:1])
+		indexes, isAnnAdmitted := forwarded.takeRefusals(request), gate.MayAdmit(start, request.writes[:1])
 		if !slices.Equal(indexes, expected.indexes) || isAnnAdmitted != expected.isAnnAdmitted {
 			t.Errorf("code %d refuses the indexes %v, and admission of the other account is %v, expected %+v", code, indexes, isAnnAdmitted, expected)
 		}
@@ -41,7 +41,7 @@ func TestOverloadReachesTheGateAfterTheRequestHasEnded(t *testing.T) {
 		forwarded, request := openTestRequest()
 		forwarded.close(request)
 		gate, start, reader := &flow.Gate{}, time.Now(), codec.NewReader(append(binary.BigEndian.AppendUint64(nil, request.id), code))
-		if forwarded.addRefusals(&reader, gate); gate.Admit(start, request.writes[:1]) != isAdmitted {
+		if forwarded.addRefusals(&reader, gate); gate.MayAdmit(start, request.writes[:1]) != isAdmitted {
 			t.Errorf("after code %d, admission is %v, expected %v", code, !isAdmitted, isAdmitted)
 		}
 	}
@@ -64,7 +64,7 @@ func TestRefusalOfAnUnauthorizedWriteDoesNotLimitTheAccountThatItNames(t *testin
 	request := forwarded.open(other.writes, flow.KeyIndexes{Unauthorized: []int{1}})
 	gate, start, reader := &flow.Gate{}, time.Now(), codec.NewReader(append(binary.BigEndian.AppendUint64(nil, request.id), 3))
 	forwarded.addRefusals(&reader, gate)
-	if indexes, isAdmitted := forwarded.takeRefusals(request), gate.Admit(start, request.writes[1:]); !slices.Equal(indexes, []int{1}) || !isAdmitted {
+	if indexes, isAdmitted := forwarded.takeRefusals(request), gate.MayAdmit(start, request.writes[1:]); !slices.Equal(indexes, []int{1}) || !isAdmitted {
 		t.Errorf("the refused indexes are %v and admission of the account is %v, expected [1] and true", indexes, isAdmitted)
 	}
 }
@@ -94,4 +94,13 @@ func TestForwardedRequestCarriesItsDeadline(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestForwardedRequestSaysThatItsGateIsLimiting(t *testing.T) {
+	_, request := openTestRequest()
+	request.isLimited = true
+	reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
+	if origin, _, _ := readForwardedRequest(&reader); reader.Finish() != nil || !origin.IsLimited {
+		t.Errorf("the origin was read as %+v with error %v, expected IsLimited", origin, reader.Err())
+	}
 }

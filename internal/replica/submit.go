@@ -59,6 +59,7 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 			if content, keyIndexes := submitted.getContent(); content != nil {
 				request = r.forwarded.open(content.Writes, keyIndexes)
 				request.deadline = callDeadline
+				request.isLimited = r.gate.IsLimiting(time.Now())
 				r.forwardRequest(leader.Leader, request, content)
 				onForward()
 			}

@@ -12,6 +12,9 @@ const (
 	// creditPerResult is the number of writes that a limit admits for each one that got a result. It
 	// exceeds 1, so that the leader's queue never runs empty.
 	creditPerResult = 1.5
+	// For saturationPeriod after a refusal, that queue is full, so a result admits only one write: any further one would be
+	// refused after its signature check.
+	saturationPeriod = 500 * time.Millisecond
 	// maxCredit bounds what a long, slight overload can save for a sudden one.
 	maxCredit = 2 * MaxBlockWriteCount
 	// probeInterval is how often a limit admits a request without credit, which may be its only way to gain any.
@@ -39,9 +42,20 @@ type Gate struct {
 }
 
 type limit struct {
-	end, lastAdmission time.Time
+	end, lastAdmission, lastRefusal time.Time
 	// credit is the number of writes that may be admitted. A request is admitted whole while any is left.
 	credit float64
+}
+
+func (l *limit) hasRoom(now time.Time) bool {
+	return l.credit > 0 || now.Sub(l.lastAdmission) >= probeInterval
+}
+
+func (l *limit) getResultCredit(now time.Time) float64 {
+	if now.Sub(l.lastRefusal) < saturationPeriod {
+		return 1
+	}
+	return creditPerResult
 }
 
 // AddRefusal records that the leader has refused an encoded write, which it needs only if isAccountOnly.
@@ -60,6 +74,7 @@ func (g *Gate) AddRefusal(now time.Time, data []byte, isAccountOnly bool) {
 	if !now.Before(started.end) {
 		*started = limit{lastAdmission: now}
 	}
+	started.lastRefusal = now
 	g.prolong(now, started)
 }
 
@@ -92,7 +107,14 @@ func (g *Gate) findLimit(now time.Time, data []byte) *limit {
 	return nil
 }
 
-// MayAdmit reports whether Admit would accept a request whose signatures have not been checked. It spends no
+// IsLimiting reports whether the shared limit applies.
+func (g *Gate) IsLimiting(now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return now.Before(g.shared.end)
+}
+
+// MayAdmit reports whether a request may have its signatures checked. It spends no
 // credit, because anyone can put any account's name into a write.
 func (g *Gate) MayAdmit(now time.Time, writes [][]byte) bool {
 	g.mutex.Lock()
@@ -100,14 +122,15 @@ func (g *Gate) MayAdmit(now time.Time, writes [][]byte) bool {
 	return !now.Before(g.lastEnd) || g.checkLimits(now, writes)
 }
 
-// Admit reports whether a request of encoded writes, which their accounts have signed, may be forwarded.
+// Admit reports whether a request that has passed MayAdmit may be forwarded, given those of its writes that their accounts have signed.
+// The shared limit does not refuse it again, but goes into debt. So the credit bounds the signature checks, however many run at once.
 func (g *Gate) Admit(now time.Time, writes [][]byte) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if !now.Before(g.lastEnd) {
 		return true
 	}
-	if !g.checkLimits(now, writes) {
+	if !g.hasSharedWrite(now, writes) && !g.checkLimits(now, writes) {
 		return false
 	}
 	for _, data := range writes {
@@ -122,13 +145,20 @@ func (g *Gate) Admit(now time.Time, writes [][]byte) bool {
 	return true
 }
 
-// checkLimits reports whether any of writes could be admitted alone. That admits all, because a client puts
-// the writes of many accounts in one request.
+func (g *Gate) hasSharedWrite(now time.Time, writes [][]byte) bool {
+	return slices.ContainsFunc(writes, func(data []byte) bool { return g.findLimit(now, data) == &g.shared })
+}
+
+// checkLimits admits or refuses a request whole, because a client puts the writes of many accounts in one. The shared limit decides if it
+// applies to any of writes: in an overload, most large requests have a key with credit of its own. Otherwise any write that could be admitted alone admits all.
 func (g *Gate) checkLimits(now time.Time, writes [][]byte) bool {
-	isAdmitted := len(writes) == 0 || slices.ContainsFunc(writes, func(data []byte) bool {
-		applied := g.findLimit(now, data)
-		return applied == nil || applied.credit > 0 || now.Sub(applied.lastAdmission) >= probeInterval
-	})
+	isAdmitted := g.shared.hasRoom(now)
+	if !g.hasSharedWrite(now, writes) {
+		isAdmitted = len(writes) == 0 || slices.ContainsFunc(writes, func(data []byte) bool {
+			applied := g.findLimit(now, data)
+			return applied == nil || applied.hasRoom(now)
+		})
+	}
 	if !isAdmitted {
 		// Ending while the demand exceeds the credit would let the whole overload in at once.
 		for _, data := range writes {
@@ -147,7 +177,7 @@ func (g *Gate) AddResults(now time.Time, writes [][]byte) {
 	}
 	for _, data := range writes {
 		if applied := g.findLimit(now, data); applied != nil {
-			applied.credit = min(applied.credit+creditPerResult, maxCredit)
+			applied.credit = min(applied.credit+applied.getResultCredit(now), maxCredit)
 		}
 	}
 }

@@ -8,11 +8,16 @@ import (
 	"time"
 )
 
+// admit passes a request with valid signatures through gate, as a replica does.
+func admit(gate *Gate, now time.Time, writes [][]byte) bool {
+	return gate.MayAdmit(now, writes) && gate.Admit(now, writes)
+}
+
 // countAdmitted offers requestCount requests of one write.
 func countAdmitted(gate *Gate, now time.Time, requestCount int) (admittedCount int) {
 	writes := encodeWrites("ann")
 	for range requestCount {
-		if gate.Admit(now, writes) {
+		if admit(gate, now, writes) {
 			admittedCount++
 		}
 	}
@@ -50,7 +55,7 @@ func TestRefusalOfOneAccountsBacklogLimitsOnlyThatAccount(t *testing.T) {
 	gate, now := &Gate{}, time.Now()
 	requireAdmission := func(expected bool, names ...string) {
 		t.Helper()
-		if gate.Admit(now, encodeWrites(names...)) != expected {
+		if admit(gate, now, encodeWrites(names...)) != expected {
 			t.Fatalf("admission of the request %q is %v, expected %v", names, !expected, expected)
 		}
 	}
@@ -59,7 +64,7 @@ func TestRefusalOfOneAccountsBacklogLimitsOnlyThatAccount(t *testing.T) {
 	requireAdmission(true, "ann")
 	gate.AddRefusal(now, encodeWrites("ann")[0], false)
 	requireAdmission(false, "ann")
-	gate.AddResults(now, encodeWrites("bob"))
+	gate.AddResults(now, encodeWrites("bob", "carol"))
 	requireAdmission(false, "flooder")
 	requireAdmission(true, "flooder", "flooder", "ann")
 	requireAdmission(true, "ann")
@@ -85,7 +90,7 @@ func runFlood(seed uint64, capacity, otherCount, floodCount int) (result floodRe
 			if isFlood {
 				name = "flooder/" + name
 			}
-			if gate.Admit(d.now, encodeWrites(name)) {
+			if admit(gate, d.now, encodeWrites(name)) {
 				d.addRequest(name)
 				result.admittedCount++
 			} else if !isFlood {
@@ -112,8 +117,8 @@ func TestGateSparesMostSignatureChecksOfAnOverloadWithAFloodingAccount(t *testin
 	for seed, counts := range [][2]int{{120, 0}, {120, 120}, {120, 360}, {80, 400}, {60, 400}} {
 		result := runFlood(uint64(seed), capacity, counts[0], counts[1])
 		t.Logf("%d writes of other accounts and %d of the flooder in each interval: %+v", counts[0], counts[1], result)
-		if result.admittedCount > 2*result.proposedCount || result.otherProposedCount < result.proposedCount*3/4 || result.proposedCount < 600*capacity*95/100 {
-			t.Error("expected full blocks, at most 2 admitted writes for each proposed one, and 75% of the blocks for the other accounts")
+		if result.admittedCount > result.proposedCount*5/4 || result.otherProposedCount < result.proposedCount*3/4 || result.proposedCount < 600*capacity*95/100 {
+			t.Error("expected full blocks, at most 1.25 admitted writes for each proposed one, and 75% of the blocks for the other accounts")
 		}
 	}
 }
@@ -123,8 +128,8 @@ func TestFloodingAccountLimitsNoOtherAccount(t *testing.T) {
 	for seed, counts := range [][2]int{{10, 120}, {30, 400}} {
 		result := runFlood(uint64(seed), capacity, counts[0], counts[1])
 		t.Logf("%d writes of other accounts and %d of the flooder in each interval: %+v", counts[0], counts[1], result)
-		if result.otherGatedCount > 0 || result.proposedCount == result.otherProposedCount || result.admittedCount > 2*result.proposedCount {
-			t.Error("expected no refused write of the other accounts, some proposed ones of the flooder, and at most 2 admitted writes for each proposed one")
+		if result.otherGatedCount > 0 || result.proposedCount == result.otherProposedCount || result.admittedCount > result.proposedCount*5/4 {
+			t.Error("expected no refused write of the other accounts, some proposed ones of the flooder, and at most 1.25 admitted writes for each proposed one")
 		}
 	}
 }
@@ -136,7 +141,7 @@ func TestUnverifiedWritesSpendNoCredit(t *testing.T) {
 		t.Fatal("a request passed the limit without credit")
 	}
 	gate.AddResults(now, writes)
-	if !gate.MayAdmit(now, encodeWrites(listNames("ann/", 1000)...)) || !gate.Admit(now, writes) {
+	if !gate.MayAdmit(now, encodeWrites(listNames("ann/", 1000)...)) || !admit(gate, now, writes) {
 		t.Error("a request was refused, expected the credit of one result to remain for the verified write")
 	}
 }
@@ -144,10 +149,49 @@ func TestUnverifiedWritesSpendNoCredit(t *testing.T) {
 func TestLimitOfASigningKeyDoesNotApplyToTheRecoveryKey(t *testing.T) {
 	gate, now, recovery := &Gate{}, time.Now(), encodeWrites("ann/recovery")
 	gate.AddRefusal(now, encodeWrites("ann/1")[0], true)
-	if gate.Admit(now, encodeWrites("ann/2")) {
+	if admit(gate, now, encodeWrites("ann/2")) {
 		t.Error("the gate admitted the signing key after its refusal, expected a limit")
 	}
-	if !gate.MayAdmit(now, recovery) || !gate.Admit(now, recovery) {
+	if !admit(gate, now, recovery) {
 		t.Error("the gate refused the recovery key, expected no limit")
+	}
+}
+
+func TestCreditOfOneKeyAdmitsNoOtherWritesInAnOverload(t *testing.T) {
+	gate, now, busy := &Gate{}, time.Now(), encodeWrites("busy")
+	gate.AddRefusal(now, busy[0], true)
+	gate.AddRefusal(now, nil, false)
+	gate.AddResults(now, busy)
+	if admit(gate, now, encodeWrites("busy", "ann", "bob")) || !admit(gate, now, busy) {
+		t.Error("expected the credit of a key to admit its write only without those of other keys")
+	}
+}
+
+func TestConcurrentSignatureChecksAreChargedToTheCredit(t *testing.T) {
+	const requestCount = 10
+	gate, now, writes := &Gate{}, time.Now(), encodeWrites("ann")
+	gate.AddRefusal(now, nil, false)
+	gate.AddResults(now, writes)
+	for range requestCount {
+		if !gate.MayAdmit(now, writes) {
+			t.Fatal("a request was refused, expected none before the first has spent the credit")
+		}
+	}
+	for range requestCount {
+		if !gate.Admit(now, writes) {
+			t.Fatal("a request was refused after its signature check")
+		}
+	}
+	if gate.AddResults(now, encodeWrites(listNames("", requestCount-1)...)); gate.MayAdmit(now, writes) {
+		t.Errorf("a request passed after %d results, expected those to repay the debt", requestCount-1)
+	}
+}
+
+// A write without a valid key can name any account, and so passes MayAdmit.
+func TestUnauthorizedWriteDoesNotLiftTheLimitOfAKey(t *testing.T) {
+	gate, now, flood := &Gate{}, time.Now(), encodeWrites("flooder")
+	gate.AddRefusal(now, flood[0], true)
+	if !gate.MayAdmit(now, encodeWrites("flooder", "ann")) || gate.Admit(now, flood) {
+		t.Error("expected the request to be refused once only the flooder's write is authorized")
 	}
 }

@@ -27,7 +27,7 @@ const (
 
 	// burstWait is how long a write may wait for a block. It absorbs a pause or a load that starts.
 	burstWait = 1500 * time.Millisecond
-	// overloadWait replaces burstWait until no write has been refused for overloadPeriod. A longer
+	// overloadWait replaces burstWait until neither the Queue nor a Gate has refused a write for overloadPeriod. A longer
 	// queue would add latency and no throughput.
 	overloadWait   = 200 * time.Millisecond
 	overloadPeriod = time.Second
@@ -51,6 +51,8 @@ type Origin struct {
 	RequestID uint64
 	// Deadline is when the client's call times out, or zero if it has not said so.
 	Deadline time.Time
+	// IsLimited means that the replica's Gate IsLimiting. That prolongs an overload, which the Gate hides from the Queue.
+	IsLimited bool
 }
 
 // Refusal says that the leader will not propose the write at Index in the request of Origin.
@@ -140,7 +142,7 @@ type termState struct {
 	// proposed maps the hashes of the writes proposed since proposedSince, and in the period before, to their arrival numbers.
 	proposed      [2]map[uint64]int64
 	proposedSince time.Time
-	// lastOverload is the time of the last refusal that was not IsAccountOnly.
+	// lastOverload is the time of the last refusal that was not IsAccountOnly, or of a later request that IsLimited.
 	isOverloaded              bool
 	lastOverload, lastRefusal time.Time
 }
@@ -222,6 +224,9 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if from.origin.IsLimited {
+		q.lastOverload = from.arrival
+	}
 	firstIndex, rank := len(q.byArrival), q.getRank(from)
 	for index := range entries {
 		added := &entries[index]

@@ -511,3 +511,24 @@ func TestOneAccountGetsHalfOfTheQueue(t *testing.T) {
 		t.Errorf("the account queued %d writes, expected %d", queuedCount, fittingCount/2)
 	}
 }
+
+// Otherwise the queue would grow to burstWait again, and the gates would take the silence for the end of the overload.
+func TestLimitingGateProlongsAnOverloadButStartsNone(t *testing.T) {
+	for _, test := range []struct{ hadOverload, isLimited bool }{{true, true}, {true, false}, {false, true}} {
+		d := newQueueDriver()
+		if test.hadOverload {
+			d.addRequest(listNames("first", 20)...)
+			d.waitWithClosedWindow(burstWait)
+			d.takeAfter(testInterval, 1)
+		}
+		for number := range 3 * overloadPeriod / testInterval {
+			d.Add(d.now, Origin{IsLimited: test.isLimited}, newBatch(encodeWrites(fmt.Sprint("admitted", number))), KeyIndexes{})
+			d.takeAfter(testInterval, 1)
+		}
+		d.addRequest("ann")
+		d.addRequest("bob")
+		if _, refused := d.takeAfter(overloadWait+testInterval, 1); len(refused) > 0 != (test.hadOverload && test.isLimited) {
+			t.Errorf("%+v: the refused writes are %q, expected one only in a prolonged overload", test, refused)
+		}
+	}
+}
