@@ -2,45 +2,60 @@ package operations
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/http"
-	"sync"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/social"
 )
 
-// The writes take 1.4 s, so the queue refuses none. The leader can propose 0.8 s of them at once, and 0.25 s more until their deadline.
-func TestLeaderDropsTheWritesOfCallsThatHaveTimedOut(t *testing.T) {
+// One slow write closes the window for longer than the call lasts. That counts as a stall, so the queue refuses nothing.
+func TestLeaderDropsTheWriteOfACallThatHasTimedOut(t *testing.T) {
 	t.Parallel()
-	const capacity, writeCount = 200, 280
-	f := startFixture(t, cluster.InitOptions{})
-	keys := f.createAccounts(writeCount)
-	f.limitWriteCapacity(capacity)
-	f.offerWrites(f.client, keys, capacity, capacity, "") // The voters measure their new speed.
-	f.waitUntilExecuted()
-	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 250 * time.Millisecond})
-	clustertest.WaitUntil(t, "the client knows the time and the schema", func() error {
-		_, err := client.NewSession().Write(t.Context(), keys[0], social.PutProfile(keys[0].Account, "first", ""))
+	const stall, callTimeout = 5 * time.Second, time.Second
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	keys := f.createAccounts(2)
+	firstKey, expiredKey := keys[0], keys[1]
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: callTimeout})
+	putProfile := func(key *proofjoin.Key) error {
+		_, err := client.NewSession().Write(t.Context(), key, social.PutProfile(key.Account, "", ""))
 		return err
-	})
-	f.waitUntilExecuted()
-	executedBefore := f.fetchCounter(0, "writes_executed_total")
-	var calls sync.WaitGroup
-	for number, key := range keys {
-		calls.Go(func() {
-			_, _ = client.NewSession().Write(t.Context(), key, social.PutProfile(key.Account, fmt.Sprint(number), "")) // Most time out.
-		})
 	}
-	calls.Wait()
+	clustertest.WaitUntil(t, "the client knows the time and the schema", func() error { return putProfile(firstKey) })
+	requireNoError(t, f.Replicas[0].SetFaults(config.Faults{WriteCost: stall}))
+	slowWriteErrors := make(chan error, 1)
+	go func() {
+		var err error
+		// The replica reads its faults periodically, so the first writes may be fast.
+		for start := time.Now(); err == nil && time.Since(start) < stall; {
+			_, err = f.client.NewSession().Write(t.Context(), f.key, social.PutProfile("slow", "", ""))
+		}
+		slowWriteErrors <- err
+	}()
+	clustertest.WaitUntil(t, "the slow write closes the window", func() error {
+		if capacity := f.fetchCounter(0, "write_capacity_units_per_second"); capacity > 1000 {
+			return fmt.Errorf("the capacity is %d units a second", capacity)
+		}
+		return nil
+	})
+	forwardedBefore := f.fetchCounter(0, "writes_forwarded_total")
+	if err := putProfile(expiredKey); !errors.Is(err, proofjoin.ErrUnknownOutcome) || f.fetchCounter(0, "writes_forwarded_total") == forwardedBefore {
+		t.Fatalf("the call has error %v, expected that its write is forwarded and has no result within %v", err, callTimeout)
+	}
+	requireNoError(t, f.Replicas[0].SetFaults(config.Faults{}))
+	requireNoError(t, <-slowWriteErrors)
 	f.waitUntilExecuted()
-	if count := f.fetchCounter(0, "writes_executed_total") - executedBefore - 1; count >= writeCount { // Without the last barrier.
-		t.Errorf("%d writes were executed, expected fewer than all %d", count, writeCount)
+	owners, err := listOwners(t.Context(), f.session)
+	if requireNoError(t, err); slices.Contains(owners, expiredKey.Account) {
+		t.Error("the write was executed after its call had timed out, expected the leader to drop it")
 	}
 }
 

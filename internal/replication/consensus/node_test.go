@@ -41,9 +41,21 @@ type testReplica struct {
 	node             atomic.Pointer[Node]
 	// reported is the argument of the last call of Config.OnStatus.
 	reported atomic.Pointer[Status]
+	pacer    testPacer
 	// stop ends the Node and returns the result of Run.
 	stop func() error
 }
+
+// testPacer has room unless isFull.
+type testPacer struct{ isFull atomic.Bool }
+
+func (p *testPacer) HasRoom() bool { return !p.isFull.Load() }
+
+func (*testPacer) GetCertificateWait() time.Duration { return 0 }
+
+func (*testPacer) HasBacklog() bool { return false }
+
+func (*testPacer) AddProposal(int64) {}
 
 func (replica *testReplica) getFileSystem() vfs.FS {
 	return errorfs.Wrap(replica.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -90,6 +102,7 @@ func (c *testCluster) startNode(index uint32, checkpoint Position) *Node {
 	node, err := Open(Config{
 		Directory: testDirectory, Self: index, Checkpoint: checkpoint, Retention: time.Second, Logger: slog.New(slog.DiscardHandler),
 		FileSystem: replica.getFileSystem(), OnStatus: func(status Status) { replica.reported.Store(&status) },
+		Pacer: &replica.pacer,
 		BuildPayload: func(targetBytes int) []byte {
 			if targetBytes == 0 {
 				return nil
@@ -194,6 +207,31 @@ func TestReplicasReadTheSameBlocksAcrossRestarts(t *testing.T) {
 		c.requireBlocks(2, blocks[10:])
 		c.requireBlocks(3, c.executeBlocks(40))
 		c.requireIncarnation(3, 1)
+	})
+}
+
+// flow.TestWindowClosesWithoutCertificates shows that a replica's Pacer has no room while certificates lag.
+func TestLeaderProposesEmptyBlocksWhileThePacerHasNoRoom(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		for index := range uint32(len(c.replicas)) {
+			go func() {
+				for err := error(nil); err == nil; {
+					_, err = c.readBlock(index)
+				}
+			}()
+		}
+		for _, expectsPayloads := range []bool{true, false, true} {
+			for index := range c.replicas {
+				c.replicas[index].pacer.isFull.Store(!expectsPayloads)
+			}
+			time.Sleep(3 * time.Second)
+			payloadCount, height := c.payloadCount.Load(), c.getNode(0).GetStatus().Height
+			time.Sleep(10 * time.Second)
+			count, blockCount := c.payloadCount.Load()-payloadCount, c.getNode(0).GetStatus().Height-height
+			if (count > 0) != expectsPayloads || blockCount < 30 {
+				t.Fatalf("leader built %d payloads in %d blocks, expected at least 30 blocks and payloads: %t", count, blockCount, expectsPayloads)
+			}
+		}
 	})
 }
 
