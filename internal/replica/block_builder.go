@@ -34,6 +34,7 @@ type blockBuilder struct {
 	built *state.Block
 	// hasBacklog means that a limit ended that block, so that writes may still be waiting.
 	hasBacklog bool
+	noncePause noncePause
 }
 
 // getTimedWork returns the allowances of block that flow control counts. state.SharedAllowance is too small to take
@@ -60,7 +61,10 @@ func (b *blockBuilder) buildPayload(targetBytes int) []byte {
 	batch, refusals := r.queue.TakeBlock(now, limit, maxBlockWriteBytes)
 	r.sendRefusals(refusals)
 	b.hasBacklog = reachesLimit(batch, limit)
-	block := &state.Block{NonceRoots: r.nonceRoots.take(), Writes: batch.Writes, Allowances: batch.Allowances, SegmentKind: batch.SegmentKind}
+	block := &state.Block{Writes: batch.Writes, Allowances: batch.Allowances, SegmentKind: batch.SegmentKind}
+	if b.noncePause.mayProposeNonces(now, r.quorumTimestamp.Load()) {
+		block.NonceRoots = r.nonceRoots.take()
+	}
 	if hasRoom := limit.Bytes > 0 && limit.Work > 0; hasRoom && b.hasJobs.Load() && r.flowWindow.IsStepDue(now) {
 		block.StepDivisor = uint8(min((wholeStepMemoryBytes+r.settings.Memory-1)/r.settings.Memory, math.MaxUint8))
 		stepLimit := max(limit.Work, r.flowWindow.GetSpareWork(now))
@@ -83,6 +87,9 @@ func reachesLimit(batch flow.Batch, limit flow.BlockLimit) bool {
 
 // AddProposal implements consensus.Pacer.
 func (b *blockBuilder) AddProposal(timestamp int64) {
+	if len(b.built.NonceRoots) == 0 {
+		b.noncePause.restart(time.Now())
+	}
 	b.replica.flowWindow.AddProposal(time.Now(), timestamp, getTimedWork(b.built), b.built.JobAllowance > 0)
 	b.replica.queue.AddProposal(timestamp)
 }

@@ -1,8 +1,11 @@
 package operations
 
 import (
+	"bytes"
+	"context"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -41,4 +44,40 @@ func TestSoleVoterResumesAfterAClockStepIsUndone(t *testing.T) {
 	requireNoError(t, f.Replicas[0].SetFaults(config.Faults{}))
 	f.waitUntilVoting(0)
 	f.requireAcknowledged(0)
+}
+
+// sendNonces makes each of the replicas forward a nonce root for every block, until the test ends.
+func (f *fixture) sendNonces(indexes ...int) {
+	var senders sync.WaitGroup
+	f.t.Cleanup(senders.Wait)
+	sendNonce := func(ctx context.Context, url string) {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader((&api.NonceRequest{}).Append(nil))) // The URL is valid.
+		if response, err := http.DefaultClient.Do(request); err == nil {
+			_ = response.Body.Close()
+		}
+	}
+	for _, index := range indexes {
+		ctx, url := f.t.Context(), f.getEndpoint(index)+api.NoncePath
+		senders.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(30 * time.Millisecond) {
+				senders.Go(func() { sendNonce(ctx, url) })
+			}
+		})
+	}
+}
+
+// The voter with the fast clock signs no block with nonces, so no exchange finishes and the clients keep asking.
+func TestNoncesStopNoWriteOfAQuorumWithAFastClock(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.mustWriteProfiles(1)
+	leader := f.findLeader()
+	fast, stopped, other := (leader+1)%4, (leader+2)%4, (leader+3)%4
+	requireNoError(t, f.Replicas[fast].SetFaults(config.Faults{ClockOffset: 10 * time.Second}))
+	f.sendNonces(leader, other)
+	f.requireClockFault(fast, "ahead of the leader's")
+	f.Replicas[stopped].Kill()
+	for range 3 {
+		f.mustWriteProfiles(1)
+	}
 }
