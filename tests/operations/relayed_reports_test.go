@@ -12,9 +12,9 @@ import (
 
 // The leader and the five voters of its row and column are one short of a quorum. Only a relay can tell it of the others.
 func TestReportsReachTheLeaderThroughRelays(t *testing.T) {
-	const voterCount, columnCount, writeCount = 12, 4, 4
-	// A write has an allowance of under 1,000 units, so a slow voter reports less than maxCapacity units a second.
-	const writeCost, maxCapacity = 250 * time.Millisecond, 5000
+	const voterCount, columnCount, writeCount = 12, 4, 1
+	// A block of one write counts about 400 units, so a slow voter reports less than maxCapacity units a second.
+	const writeCost, maxCapacity = 3 * time.Second, 300
 	f := startFixture(t, cluster.InitOptions{Replicas: voterCount, NonVoting: 1})
 	keys := f.createAccounts(writeCount)
 	clustertest.WaitUntil(t, "the leader has the cost of the voters behind its relays", func() error {

@@ -3,6 +3,7 @@ package operations
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"net/http"
 	"strings"
 	"sync"
@@ -51,7 +52,9 @@ func (f *fixture) sendNonces(indexes ...int) {
 	var senders sync.WaitGroup
 	f.t.Cleanup(senders.Wait)
 	sendNonce := func(ctx context.Context, url string) {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader((&api.NonceRequest{}).Append(nil))) // The URL is valid.
+		var body api.NonceRequest
+		_, _ = rand.Read(body.Nonce[:]) // It never fails.
+		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body.Append(nil))) // The URL is valid.
 		if response, err := http.DefaultClient.Do(request); err == nil {
 			_ = response.Body.Close()
 		}
