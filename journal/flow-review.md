@@ -13,7 +13,7 @@
 | `ElectionKeepsTheSizeOfTheBlocks` | Stands | It compared an estimate that no longer exists. Its replacement has the same load and links, and limits the writes' wait. |
 | `LeaderProposesEmptyBlocksWhileCertificatesLag` | **Restored** | No test of consensus had replaced it. `TestLeaderProposesEmptyBlocksWhileThePacerHasNoRoom` has its timing and limits. |
 | `WindowClosesWhileACertificateIsOverdue` | Stands | Its replacement bounds the same thing in the window's new unit, for three sizes of block. |
-| The job pacer's tests | Stand in part | The share of the time has the same limits, and the lost step and the outage have tests. The smaller steps of a small `memory` have no unit test now. |
+| The job pacer's tests | Stand in part | The share of the time has the same limits, and the lost step and the outage have tests. How the leader derives smaller steps from a small `memory` has no unit test now. |
 | `WaitBehindABacklog…` was deleted | Stands | It tested a rule for a window that counted bytes. The flood simulation, which had found that bug, now runs the real window with unchanged limits. |
 | The test of expired calls | **Replaced** | It raced a deadline against the window. One slow write now closes the window first. Without the removal it fails in 3 of 3 runs. |
 

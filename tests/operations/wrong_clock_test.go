@@ -53,7 +53,7 @@ func (f *fixture) sendNonces(indexes ...int) {
 	f.t.Cleanup(senders.Wait)
 	sendNonce := func(ctx context.Context, url string) {
 		var body api.NonceRequest
-		_, _ = rand.Read(body.Nonce[:]) // It never fails.
+		_, _ = rand.Read(body.Nonce[:])                                                                        // It never fails.
 		request, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body.Append(nil))) // The URL is valid.
 		if response, err := http.DefaultClient.Do(request); err == nil {
 			_ = response.Body.Close()
