@@ -114,7 +114,8 @@ func (p *partitionPass) encode(subtree node.Reference) ([]byte, error) {
 // prefetchChanges visits the nodes that addSubtree will visit, level by level, so that their cache misses overlap.
 func (p *partitionPass) prefetchChanges(subtree node.Reference) {
 	w := p.writer
-	level, next := append(w.levels[0][:0], subtree), w.levels[1]
+	level, next := w.levels[0], w.levels[1]
+	level = append(level[:0], subtree)
 	for len(level) > 0 {
 		next = next[:0]
 		w.lines = w.lines[:0]
