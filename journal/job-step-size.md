@@ -29,13 +29,29 @@ within a version exceeds any difference between them. The times are in seconds, 
 
 | Task | Load | 57db603 | Now |
 |---|---|---|---|
-| Backfill of an index of 180,000 likes | None | 13.8, 9.6, 7.3 | 11.6, 5.5, 14.1 |
+| Backfill of an index of 180,000 likes | None | 13.8, 9.6, 7.3, 5.3 | 11.6, 5.5, 14.1, 9.6 |
 | | 1,000 writes/s | 21.4, 7.5, 55.5, 5.4, 7.5 | 25.0, 9.7, 14.1, 9.6, 5.4 |
-| Deletion of an account with 40,000 documents | None | 7.7, 6.7, 4.3 | 6.8, 4.5, 8.5 |
+| Deletion of an account with 40,000 documents | None | 7.7, 6.7, 4.3, 3.9 | 6.8, 4.5, 8.5, 6.9 |
 | | 1,000 writes/s | 34.6, 6.5, 12.9, 4.4, 7.6 | 10.9, 5.6, 6.7, 7.5, 3.9 |
-| Takedown, until its receipt | None | 0.20, 0.17, 0.20 | 0.21, 0.15, 0.51 |
+| Takedown, until its receipt | None | 0.20, 0.17, 0.20, 0.07 | 0.21, 0.15, 0.51, 0.33 |
 | | 1,000 writes/s | 0.39, 0.20, 0.27, 0.10, 0.18 | 0.30, 0.16, 0.20, 0.18, 0.17 |
-| The purge after those | 1,000 writes/s | 4.0, 4.9 | 3.3, 9.8 |
+| The purge after those | None | 7.3 | 20.5 |
+| | 1,000 writes/s | 4.0, 4.9 | 3.3, 9.8 |
+
+The same at a load average of 5 to 26. `schema set --wait` polls, so a backfill's times are coarse.
+
+| Task | Load | 57db603 | Now |
+|---|---|---|---|
+| Backfill | None | 3.25, 3.26 | 3.23, 3.25 |
+| | 1,000 writes/s | 3.23, 3.25 | 3.23, 5.25 |
+| Deletion | None | 2.59, 2.60 | 2.84, 2.87 |
+| | 1,000 writes/s | 2.59, 2.63 | 2.86, 2.93 |
+| Takedown | None | 0.05, 0.04 | 0.04, 0.09 |
+| | 1,000 writes/s | 0.07, 0.06 | 0.11, 0.11 |
+| Purge | None | 6.7, 8.3 | 0.55, 0.38 |
+| | 1,000 writes/s | 1.9, 8.7 | 12.3, 16.1 |
+
+So a deletion is 10% slower. The probable cause is the limit of 65,536 units, which small documents reach before 4 MiB; a larger `WholeStepAllowance` was not tried. The purge's time under load is unexplained.
 
 The fault `schema-change`, run on both versions at the same time, took 37.0 s and 37.2 s.
 
