@@ -25,3 +25,65 @@ Rows 1 and 2 are one comparison, and rows 3 and 4 another. Every run took 6.0 to
 | 7b61357, nodes | 7,513; 6,989; 6,034 | 398 to 406 | 40 to 54 | 7.5 to 12.8 | 1.3 to 2.8 | 0 |
 
 The node store wrote a seventh of the bytes, but took half the writes: it loaded whole leaves, and hashed all of each. The rise in timeouts with pages was not traced.
+
+## With stored hashes and a smaller reserve
+
+2e62bf8 has [cheaper loads](leaf-records.md), the [new reserve](node-cache.md) and the new flow control, but no pruning.
+
+| Commit | Writes/s | Feeds per CPU second | Read p99, ms | Reads a write | KB a write | Calls that timed out |
+|---|---|---|---|---|---|---|
+| 57db603 | 10,019; 13,103; 9,802 | 399 to 422 | 138 to 3,637 | 4.1 to 7.3 | 8 to 16 | 0; 0; 6 |
+| 2e62bf8 | 7,717; 9,394; 9,373 | 365 to 372 | 61 to 208 | 3.0 to 5.5 | 2.0 to 3.4 | 14,553; 14,504; 12,361 |
+
+Its first 30 s took 18,029 writes/s on 4.8 cores, and then the overload began. The timeouts came from a gate that reopened; see [flow-review.md](flow-review.md).
+
+## What limits the baseline
+
+These are **single runs** of 6f1b859 or a later commit with the settings named, on 8 vCPUs of a Xeon guest whose other vCPUs were overloaded (load average 110 to 240). Two runs of the first
+row differed by up to a fifth, so only the counts are reliable. Each started from freshly loaded data. Cells are the intervals of 10 s from 60 s on, or from 20 s on for the runs of 50 s.
+
+| Setting | Run, s | Writes/s | Reads a write | Decision |
+|---|--:|--:|--:|---|
+| Leaves of 128 entries and 8 KiB | 105 | 15,700 to 18,500 | 3.0 to 3.6 | Kept |
+| 256 and 8 KiB | 85 | 13,600 to 16,600 | 3.0 to 3.2 | Not faster |
+| 256 and 16 KiB | 85 | 15,200 to 17,400 | 2.7 to 2.9 | Not faster, and never held 20,000. Decoding was 20% of the CPU time, against 15% |
+| 128, with pruning; without | 50 | 15,200 to 18,800; 7,600 to 18,000 | 3.0 to 3.3; 3.2 to 3.8 | Pruning stays |
+| 256 and 16 KiB, with pruning; without | 50 | 13,300 to 17,100; 12,900 to 14,200 | 2.7 to 2.8; 3.4 to 3.6 | |
+| 128, with 192 reads beside queries in place of 64, and larger pools | 95 | 17,500 to 20,000 | 3.0 to 3.4 | Read p99 stayed 27 ms. Not adopted from one run, with feeds already slow on cold workloads. **Repeat it on an idle machine** |
+| That, with deltas merged from 128 B and a checkpoint's time factor of 8 | 95 | 13,700 to 17,000 | 3.0 to 3.3 | Deltas fell from 169 to 69 MiB, with no visible gain |
+
+With leaves of 8 KiB, **the replica made 53,000 to 60,000 reads/s in the first and sixth rows, whether it held the load or not.** That suggests the limit of this disk, which then allows 20,000 writes/s at about 2.7 reads each.
+It holds that for about 50 s, on 5.3 cores. Then the index has grown from 577 to 700 MiB, mostly by deltas, and it falls behind. The overload makes itself worse: larger blocks raise the
+reserve from 190 to 290 MiB, cached leaves fall from 850 to 650 MiB, and loads of accounts rise from 700 to 2,300 a second.
+
+| Loads a second while the load is held | |
+|---|--:|
+| `posts`, for execution | 12,100 |
+| `posts/by_owner` and `posts/by_topic`, for writes | 19,300 |
+| `likes` and its two indexes, for writes | 12,000 |
+| Feeds and admission | 12,800 |
+
+A like of a post that is not cached costs three loads, because the post's two index entries carry its count. Those trees are over half of all loads.
+
+The CPU profile is flat: loads 26% (of which decoding is 15 and the reads 8), feeds 17% with their loads, the commit 13%, checkpoints 10%, the evictor 8%, signatures 5% and the collector 4%.
+Prefetching a checkpoint's walk level by level took it from 9.9% to 7.4%. No single step gives the factor of two that 2.5 cores need.
+
+## Other workloads
+
+**One run each**, 57db603 and b1789b7 alternately on the idle EPYC machine, with 20 million documents and 1,220 MiB (`large-profiles`: 10 million and 610 MiB). The load was that of the baseline command,
+for 20 s of warm-up and 25 s, so no cleaner was in its steady state. These sizes leave less cache for each document than the baseline does. Each cell is 57db603, then b1789b7.
+
+| Workload | Writes/s | Ratio | Feeds/s | Read p99, ms | Calls that timed out |
+|---|--:|--:|--:|--:|--:|
+| `many-quotes` | 3,890; 3,901 | 1.0 | All | 133; 56 | 0; 2,917 |
+| `old-likes` | 3,757; 4,335 | 1.2 | All | 116; 45 | 0; 3,150 |
+| `old-pages` | 3,879; 5,500 | 1.4 | All | 125; 79 | 0; 2,825 |
+| `liked-pages` | 1,624; 3,339 | 2.1 | 2,467; 2,345 | 5,767; 8,225 | 39,789; 2,526 |
+| `many-profile-edits` | 1,338; 1,699 | 1.3 | 2,456; all | 461; 24 | 0; 5,189 |
+| `old-deletions` | 2,825; 4,424 | 1.6 | All | 92; 37 | 0; 4,235 |
+| `large-profiles` | 164; **10** | 0.06 | 2,478; **3** | 4,489; 10,000 | 2,776; **58,275** |
+
+**`large-profiles` collapses.** The replica took 7.1 cores, wrote 330 to 670 KB for each write, and reached 690 MB against a setting of 640. It was not traced. The state has 1 KB a document, so
+the likely cause is the [leaf limit](index-size.md): leaves of 32 KiB for each miss, and a merger that rewrites them under load. The node store's other runs took 5.3 to 6.6 cores, and b1789b7 still had the gate that reopened.
+
+So the node store does not yet win on every workload, and no workload has the target of 2.5 times. The page store stays, behind the build tag `pagestore`.
