@@ -35,6 +35,12 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The record and the delta of a leaf](leaf-records.md)
 - [Preallocated segments, and their footers](segment-footers.md)
 - [The checkpoint of the node store](index-log.md)
+- [The node store's cache under overload](node-cache.md)
+- [Pruned leaves and adaptive lifetimes](pruned-fragments.md)
+- [The steady state of the node store's cleaner](node-cleaner.md)
+- [The size of the resident index](index-size.md)
+- [Reading the releases' stores without their engine](migration-reader.md)
+- [The node store against the page store](store-comparison.md)
 
 ## Execution and schemas
 
@@ -54,6 +60,9 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [A schema file names the revision that it was edited from](schema-revision.md)
 - [A write without a layout is refused](ambiguous-writes.md)
 - [Batch signatures with AVX-512 IFMA](batch-signatures.md)
+- [Metering writes](metering.md)
+- [The size of a job's step](job-step-size.md)
+- [The CPU of a write outside the store](write-cpu.md)
 
 ## Replication
 
@@ -70,6 +79,9 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Replacing a state or a log from inside its directory](directory-replacement.md)
 - [An epoch of one voter never ends](sole-voter-growth.md)
 - [Non-voters are leaves of the relay tree](non-voters-as-leaves.md)
+- [The leader limits execution time, which the voters report](execution-credit.md)
+- [Splitting a large write across blocks](split-writes.md)
+- [A review of the flow control: its tests, its regressions and a leaking gate](flow-review.md)
 
 ## Serving
 
@@ -79,6 +91,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Tuning the whole replica](performance.md)
 - [Signed requests: backups, profiles and the leases of admins](admin-requests.md)
 - [Clients behind a load balancer](trusted-proxies.md)
+- [HTTP/2 and acknowledged uploads on the server](http2-server.md)
 
 ## Clients
 
@@ -90,6 +103,8 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [TypeScript rows are plain data](plain-rows.md)
 - [Fields that a join hides, in Go and in the commands](hidden-fields.md)
 - [An app's screens, and phones](app-screens.md)
+- [One transport policy for both SDKs](client-transport.md)
+- [The TypeScript SDK on the shared transport policy](typescript-transport.md)
 
 ## Measurement and tests
 
@@ -102,3 +117,4 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Tests that had been eased](eased-tests.md)
 - [Workloads for comparing stores](disk-workloads.md)
 - [One upgrade guide, in the order of the work](upgrade-guide.md)
+- [Fault checks of the node store](node-store-tests.md)

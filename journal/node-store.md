@@ -12,10 +12,11 @@ the models that led to this design, with the rejected ones.
 | Structure | Content | Defined in |
 |---|---|---|
 | Inner node | Hash, count, sum, crit bit and two references, in 64 bytes | `node` |
-| Stub | A leaf's digest, label, location, delta and cached subtree. Inner nodes above stubs are the *index*, which stays in memory | `node` |
-| Leaf | A subtree of up to 128 entries and 8 KiB, which is one record on disk. In the cache it is inner nodes above fragments | `leaf` |
+| Stub | A leaf's digest, label, location and delta, and links to its cached subtree and its pruned leaf. Inner nodes above stubs are the *index*, which stays in memory | `node` |
+| Leaf | A subtree of up to 128 entries and 8 KiB, or [up to 512 and 32 KiB](index-size.md) with little memory. On disk it is one [record with stored hashes](leaf-records.md), and in the cache inner nodes above fragments | `leaf` |
 | Delta | The insertions, deletions and changed parts since the record, by ordinal, up to 2 KiB | `leaf` |
 | Fragment | Up to 32 entries and 2 KiB with the nodes above them, packed; see [node-commit.md](node-commit.md) | `fragment` |
+| Pruned leaf | One fragment of up to 64 items: the paths of an idle leaf that are in use, and the digests beside them; see [pruned-fragments.md](pruned-fragments.md) | `fragment` |
 | Partition | A subtree of the index with up to 1,024 stubs, the unit of a checkpoint | `indexlog` |
 
 ## Interfaces
@@ -24,15 +25,16 @@ Imports run from the top of this table down. All packages are under `internal/st
 
 | Package | Job | Contract |
 |---|---|---|
-| `store` | The API that the replica uses | Aliases of one engine: `nodestore`, or `pagestore` with the build tag of that name |
-| `nodestore` | Snapshots, batches, recycling, checkpoints, views, loads and transfers | The exported API of `pagestore`. It implements `node.Source` |
+| `store` | The API that the replica uses | Aliases of one engine: `nodestore` by default, or the old `pagestore` with `-tags pagestore` |
+| `nodestore` | Snapshots, batches, recycling, checkpoints, views, loads, pruning and eviction, cleaning, merges of leaves, transfers and the migration | The exported API of `pagestore`. It implements `node.Source` |
+| `formatv1`, `formatv2` | The stores of the releases | Read their entries without their engines; see [migration-reader.md](migration-reader.md) |
 | `indexlog` | The index on disk | Writes the stubs that changed; loads partitions; lists them for a view. See [index-log.md](index-log.md) |
-| `engine`, `transfer`, `storetest` | What both engines share | Options, errors, validation, pins and reader pools; manifests and chunks; random input and reference checks |
+| `engine`, `transfer`, `storetest` | What both engines share | Options, errors, validation, pins, reader pools and the priority of queries at the disk; manifests and chunks; random input and reference checks |
 | `nodetrie` | The commit of one tree, and the memory of its blocks | From a `node.Root`, changes, a version and the writer's `node.Source`, to the next root, the retired blocks, and the added and removed stubs. After an error the root is unchanged |
 | `prover` | Reads and proofs | `trie.Reader` and the reads of `store.Tree`, over `node.Root` values and a reader's `node.Source` |
-| `leaf` | Records and deltas | Encodes entries; extends a delta; decodes a record with its delta, and checks it against a stub |
+| `leaf` | Records and deltas | Encodes entries with the hashes of groups and long parts; extends a delta; decodes a record with its delta, and checks it against a stub. A load trusts the stored hashes once the checksum is valid |
 | `fragment`, `node` | The memory layout | Accessors, and a builder |
-| `batchsha` | SHA-256 of up to 16 messages at once | The same hashes on every CPU |
+| `nodehash`, `batchsha` | The order in which nodes are hashed, and SHA-256 of up to 16 messages at once | The same hashes on every CPU |
 | `segment`, `slab` | Files and memory | Shared with `pagestore` |
 
 ## Choices made on paper
@@ -49,12 +51,15 @@ Imports run from the top of this table down. All packages are under `internal/st
 
 ## Status
 
+The node store is the default. It does not yet [win on every workload](store-comparison.md), so the page store stays behind the build tag `pagestore`. [node-store-tests.md](node-store-tests.md) has the fault checks.
+
 | Step | State |
 |---|---|
 | 1. Nodes and whole fragments, checkpoints, views and transfers | Built. Roots, results, proofs and chunks equal those of `pagestore` in a differential test |
-| 2. Loads, eviction, cleaning, the purge of whole trees | Built. [node-cleaner.md](node-cleaner.md) has the cleaner's steady state |
-| 3. Deltas, the log of index changes, footers, the migration | Built. No record has fingerprints yet. The node store is the default, and the migration has [its own reader](migration-reader.md) |
-| 4. Pruned fragments and adaptive eviction | Not built. A slot has five spare bits, for a pruned item and for an entry whose long parts are withheld |
+| 2. Loads, eviction, cleaning, the purge of whole trees | Built. [node-cache.md](node-cache.md) has the cache under overload, and [node-cleaner.md](node-cleaner.md) the cleaner's steady state |
+| 3. Deltas, the log of index changes, footers, the migration | Built. No footer has fingerprints of documents yet. The migration has [its own reader](migration-reader.md) |
+| 4. Pruned fragments and adaptive eviction | [Built](pruned-fragments.md), without withheld long parts. A replica reads 1 to 7% less, where the model promised 30% |
+| Added: stored hashes, and a leaf limit that follows the cache | Built; see [leaf-records.md](leaf-records.md) and [index-size.md](index-size.md) |
 | 5. The purge by fingerprint, repair, sync by difference, incremental backups | Not built. A restart prefetches no leaf unless all fit |
 
 ## Choices made while building
@@ -64,12 +69,14 @@ Imports run from the top of this table down. All packages are under `internal/st
 | Who caches a leaf that a reader has loaded | The reader, with one compare-and-swap of the stub's empty link. A commit removes only stubs whose link is set, so a late load cannot leak. A stub that is replaced while its link is empty is an *orphan*, whose subtree the recycler frees. All other changes of links are the writer's | A queue for the writer. A block executes while the previous one commits, so it would miss its prefetched leaves again, unless each miss also searched the queue |
 | What the evictor's clock passes over | A table of the cached leaves | The indexes, at first. With 4% of the leaves cached that took 11% of the CPU time; the table takes 3 to 5% under overload |
 | The credit of a changed leaf | That of its predecessor: 2.4 to 2.5 reads a write | A new one: 2.6 |
-| The size of a leaf | 128 entries and 8 KiB: 1.5 cores, 2.6 reads a write, 160 MB of index | 256 and 8 KiB: 1.7, 2.8 and 129. 256 and 16 KiB, as modelled: 1.9, 2.6 and 93. One run each, at 6,000 writes/s and 10 million documents. The model assumed pruning, so try the larger leaves again after step 4 |
+| The size of a leaf | 128 entries and 8 KiB: 1.5 cores, 2.6 reads a write, 160 MB of index | 256 and 8 KiB: 1.7, 2.8 and 129. 256 and 16 KiB, as modelled: 1.9, 2.6 and 93. One run each, at 6,000 writes/s and 10 million documents. The model assumed pruning; [with it](pruned-fragments.md#larger-leaves), these limits stayed the default |
 | A commit that is larger than the cache | Slices on private copies of the stubs, whose leaves are written and freed at once. An import with a setting of 128 MiB peaks at 185 MiB | Loading into the snapshot's stubs: 444 MiB |
 | How the cleaner finds live records | A sweep of the indexes, with exact live bytes for each segment. It merges deltas, and caches nothing | Reading the segments or their footers, which needs a search for each record, dead ones included. Not measured |
 | A leaf that a commit changes while the cleaner copies it | Its successor becomes unsaved | Trying again, which never ends for a leaf that every block changes |
 
 ## Measurements
+
+These are of the first version, before stored hashes, the smaller reserve and pruning. [store-comparison.md](store-comparison.md) has the later ones.
 
 One replica with `large-app.json`, on a shared 32-vCPU machine whose load average was 20 to 90, so CPU figures vary by a tenth.
 
@@ -94,21 +101,23 @@ One replica with `large-app.json`, on a shared 32-vCPU machine whose load averag
 Read p99 was 57 ms against 44 at 6,000 writes/s, and 4.5 s against 2.1 at 12,000, where the generator's one vCPU may have been the limit. `Open` took 1.0 to 1.5 s against 0.2 s.
 A migration of 2 million documents took 6.6 s. That replica then took 4,000 writes/s for 100 s with no wrong answer among 500, was ready 3 s after `kill -9`, and passed `check`.
 
-**The bottleneck is the load of whole leaves**, at 44 to 55% of the CPU time. A load hashes every entry, and took about 50 µs for a leaf of 16 KiB, against about 14 µs for a page.
+**The bottleneck was the load of whole leaves**, at 44 to 55% of the CPU time. A load hashed every entry, and took about 50 µs for a leaf of 16 KiB, against about 14 µs for a page.
 
 **With a small cache, an overload sustains itself.** In the last row, the index took 187 MB and the reserve its limit, which left 200 MB for leaves. The likely cause is that the leaves of the blocks in progress exceed that, and are evicted
 before their use; no trace was taken. With leaves of 16 KiB, one of two runs collapsed in the same way at 6,000 writes/s. Smaller leaves were expected to end that, and did not.
+A [later trace](node-cache.md#what-the-trace-showed) showed that this guess was mostly wrong, and that the cause was the reserve.
 
 ## Missing
 
-- Pruning. It shrinks what a miss caches and retires, and a load that hashes only the needed groups would cut its time. A reader cannot replace a pruned subtree with one compare-and-swap, because a commit may be deriving from it; that case needs the queue for the writer.
-- An evicted leaf waits for its snapshot to expire, though only the readers in progress can still hold it. Those leaves are most of the reserve (calculated).
-- The index takes 16 B a document with these leaves, and is never evicted. With less memory, [the leaves grow](index-size.md).
+- Step 5, whose designs follow. Until then a purge rewrites whole trees, and one damaged record costs a state sync.
+- Pruned leaves withhold no long parts, and a scan or a deletion loads the whole leaf.
+- An evicted leaf no longer waits for a checkpoint, but still waits for its snapshot to expire. With little cache, [an overload still sustains itself](index-size.md#open).
+- The index is never evicted. It takes 14 B a document without its deltas, and 4 with [the largest leaves](index-size.md).
+- A restart loads the whole index, and has no list of the leaves that were cached; see [index-log.md](index-log.md#restart).
 
 ## Designs for the later steps
 
-**Pruning.** An idle leaf is cut to the paths that were used. A pruned item keeps its count in every tree, for the ordinals of a delta, and its sum in a summed one.
-A withheld part keeps its hash and length. A single small entry is never pruned, because a proof opens it. A reader that reaches either goes back to the stub and loads the leaf.
+**Withheld parts.** A pruned leaf keeps only the hash and the length of an entry's long part. A reader that needs the part goes back to the stub and loads the leaf.
 
 **Purge.** A key does not find every old version of a document, because its former pins lie under other keys. So the footer of each segment lists its records, and maps a
 4-byte fingerprint of each document to those that hold a copy. A purge seals the segments, probes each footer, rewrites the live leaves that match, and writes every partition whole, because

@@ -102,8 +102,3 @@ All are from the replay, with `DIST=1` unless noted, and give the loads a write 
 | 128, 8; 256, 16 | 160 MiB, the first version | 4.48; 3.64 | 238; 319 | 82; 48 |
 
 The default stays at 128 entries and 8 KiB. 256 entries save as many reads as pruning does, for about as much CPU time, and were not tried in a replica with pruning.
-
-## For the manual
-
-An idle leaf is first cut to the paths that searches and writes have used, and each path is evicted once it is idle too. Lookups, counts, proofs, insertions and replacements on those paths need no read.
-Scans and deletions need the whole leaf. Each tree learns how long its leaves and paths are worth keeping.

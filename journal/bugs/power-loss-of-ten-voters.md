@@ -65,7 +65,7 @@ The simulated columns have 30,000 reads at 90% of the capacity of six endpoints,
 | Oldest first while the queue can drain in 2 s | 0; 0 | 0 | 13,323 | 5,596 | Reads with short timeouts get their slots too late |
 | The same, in a fifth of the remaining time of the oldest and the newest read | | 0 | 1,185 | 984 | See below |
 
-The last is the best lead. It estimates the time to drain as the queue's length times the mean latency, divided by the slots. It failed more reads with mixed timeouts, doubles the median latency with those of 10 s,
+The last is the most promising. It estimates the time to drain as the queue's length times the mean latency, divided by the slots. It failed more reads with mixed timeouts, doubles the median latency with those of 10 s,
 and was not run on real processes or under the fault check's `overload`.
 
 [The new transport](../client-transport.md) has since fixed the order of the queue, for waits of up to 625 ms.
