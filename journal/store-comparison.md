@@ -87,3 +87,20 @@ for 20 s of warm-up and 25 s, so no cleaner was in its steady state. These sizes
 the likely cause is the [leaf limit](index-size.md): leaves of 32 KiB for each miss, and a merger that rewrites them under load. The node store's other runs took 5.3 to 6.6 cores, and b1789b7 still had the gate that reopened.
 
 So the node store does not yet win on every workload, and no workload has the target of 2.5 times. The page store stays, behind the build tag `pagestore`.
+
+## The baseline with pruning and the closed gate
+
+| Commit | Writes/s | Feeds per CPU second | Cores | Read p99, ms | Write p99, s | Reads a write | KB a write | Calls that timed out |
+|---|---|---|---|---|---|---|---|---|
+| 57db603 | 13,880; 15,796; 16,821 | 400; 397; 397 | 6.2 to 6.3 | 80; 93; 121 | 8.3 to 8.8 | 3.8 to 4.7 | 13 to 19 | 58; 386; 3,160 |
+| 98cd55c | 14,353; 15,848; 15,023 | 433; 428; 427 | 5.8 | 29; 26; 27 | 9.8 to 9.9 | 3.3 to 3.7 | 3.2 to 3.5 | 7,269; 5,716; 6,756 |
+
+Reads and KB are those of the two intervals after the warm-up. The write rates overlap. The node store meets the target for bytes written, and misses those for the rate, the cores, the reads and the latencies.
+The gate's fix did not end the timeouts on disk. The files reached 14.3 GB for about 46 million documents, against 12.8 GB with pages.
+
+What to try next, in this order:
+
+1. Trace `large-profiles`, and the timeouts under overload.
+2. Give leaves more of the memory. The index, its deltas, the reserve and the Go heap take two thirds of it.
+3. Repeat the deeper read queue on an idle machine.
+4. Cut the three loads of a like of a cold post.
