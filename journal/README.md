@@ -112,6 +112,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The load generator and its answer check](load-generator.md)
 - [Results of the first version](first-version-results.md)
 - [Running on many machines](fleet.md)
+- [Where the time goes](time-use.md)
 - [The history check](fault-check.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)
 - [Tests that had been eased](eased-tests.md)
