@@ -111,7 +111,7 @@ ignored the sign bit, because that one rejected the valid rest of the batch.
 The `bench` command above, alternating binaries at a load average of 15 to 28: the replica used 1.48, 1.66 and 1.81 cores with voi, and
 1.34, 1.55 and 1.48 with IFMA. No call failed.
 
-The same review read `internal/store/batchsha` and found no defect: its frames, registers, feature detection and the duplicated idle lanes.
+The same review read `internal/verify/batchsha` and found no defect: its frames, registers, feature detection and the duplicated idle lanes.
 Its fuzzer ran 1.2 million more inputs.
 
 ## Not built

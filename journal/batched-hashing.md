@@ -13,7 +13,7 @@ does not report its clock). The kernel takes 22.
 
 ## Measurements
 
-In ns a compression, the range of three alternating runs on a busy Intel guest (family 6, model 207). `go test -bench . ./internal/store/batchsha` runs each kernel.
+In ns a compression, the range of three alternating runs on a busy Intel guest (family 6, model 207). `go test -bench . ./internal/verify/batchsha` runs each kernel.
 
 | Input | `crypto/sha256` | SHA-NI | AVX-512 | Both, as selected |
 |---|--:|--:|--:|--:|

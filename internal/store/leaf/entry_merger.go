@@ -9,8 +9,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/proofjoin/proofjoin/internal/store/batchsha"
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
+	"github.com/proofjoin/proofjoin/internal/verify/batchsha"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )

@@ -4,7 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/proofjoin/proofjoin/internal/store/batchsha"
+	"github.com/proofjoin/proofjoin/internal/verify/batchsha"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 

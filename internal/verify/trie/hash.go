@@ -10,6 +10,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/verify/batchsha"
 )
 
 // Limits of a leaf.
@@ -60,6 +62,9 @@ const (
 // hashedPartMarker precedes a part's hash in a leaf's hash input, where an inline part has its length.
 const hashedPartMarker = 0xff
 
+// maxInputBytes holds the longest hash input of a node, which is a leaf's, and its padding.
+const maxInputBytes = 3 + MaxKeyBytes + MaxPartCount*(1+HashBytes) + batchsha.MaxPaddingBytes
+
 // Aggregate summarizes a set of leaves. Sum wraps modulo 2^64.
 type Aggregate struct {
 	Count uint64
@@ -98,7 +103,7 @@ func GetLeafAggregate(kind Kind, key []byte) Aggregate {
 // HashPart returns the hash of a part. It needs no tag, because a leaf's hash input marks where it
 // holds a part hash and no node hash is accepted there.
 func HashPart(data []byte) (hash Hash) {
-	hashBytes(&hash, data)
+	batchsha.Sum(data, &hash)
 	return hash
 }
 
@@ -111,7 +116,7 @@ func HashLeaf(key []byte, value Value) (hash Hash) {
 		part, value = value.Cut()
 		input = appendPartInput(input, part)
 	}
-	hashInput(&hash, buffer[:], input)
+	batchsha.Sum(input, &hash)
 	return hash
 }
 
@@ -124,31 +129,52 @@ func HashInner(kind Kind, key []byte, bit int, left, right *Digest) (digest Dige
 
 // SetInner sets d, which may be one of the children, to the result of HashInner, and spares its copy.
 func (d *Digest) SetInner(kind Kind, key []byte, bit int, left, right *Digest) {
-	// The input has a tag and the bit, the prefix, and the hash and aggregate of each child.
-	const headerBytes, maxOtherBytes = 3, 3 + 2*(HashBytes+16) + maxPaddingBytes
-	buffer, prefix := make([]byte, 256), key[:(bit+7)>>3]
-	if len(prefix)+maxOtherBytes > len(buffer) {
-		buffer = make([]byte, MaxKeyBytes+maxOtherBytes)
+	// Beside the prefix, the input has a tag, the bit, and the hash and aggregate of each child.
+	const maxOtherBytes = 3 + 2*(HashBytes+16) + batchsha.MaxPaddingBytes
+	buffer := make([]byte, 256)
+	if (bit+7)>>3+maxOtherBytes > len(buffer) {
+		buffer = make([]byte, maxInputBytes)
 	}
-	end := headerBytes + len(prefix)
+	hashOffset, inputBytes := putInnerInput(buffer, kind, key, bit, left.Aggregate, right.Aggregate)
+	copyHash(buffer[hashOffset:], left.Hash[:])
+	copyHash(buffer[hashOffset+HashBytes:], right.Hash[:])
+	d.Aggregate = left.Add(right.Aggregate)
+	batchsha.PadWithSlack(buffer, inputBytes)
+	batchsha.SumPadded(buffer[:batchsha.BlockBytes*batchsha.CountBlocks(inputBytes)], &d.Hash)
+}
+
+// putInnerInput writes the hash input of an inner node to buffer, except for the hashes of its two children at hashOffset.
+func putInnerInput(buffer []byte, kind Kind, key []byte, bit int, left, right Aggregate) (hashOffset, inputBytes int) {
+	const headerBytes = 3
+	prefix := key[:(bit+7)>>3]
+	hashOffset = headerBytes + len(prefix)
 	if len(prefix) <= HashBytes && len(key) >= HashBytes {
 		copyHash(buffer[headerBytes:], key) // The children's hashes overwrite the excess.
 	} else {
 		copy(buffer[headerBytes:], prefix)
 	}
-	buffer[end-1] &= 0xff << (-bit & 7)
+	buffer[hashOffset-1] &= 0xff << (-bit & 7)
 	buffer[0], buffer[1], buffer[2] = tagInner+byte(kind), byte(bit>>8), byte(bit)
-	copyHash(buffer[end:], left.Hash[:])
-	copyHash(buffer[end+HashBytes:], right.Hash[:])
-	input := appendAggregateInput(appendAggregateInput(buffer[:end+2*HashBytes], kind, left.Aggregate), kind, right.Aggregate)
-	d.Aggregate = left.Add(right.Aggregate)
-	hashMessage(&d.Hash, nil, buffer, len(input))
+	return hashOffset, len(appendAggregateInput(appendAggregateInput(buffer[:hashOffset+2*HashBytes], kind, left), kind, right))
 }
 
 func hashDirectoryLeaf(key []byte, kind Kind, root *Digest) Hash {
 	var buffer [192]byte
-	input := append(appendKeyInput(buffer[:0], tagDirectoryLeaf, key), byte(kind))
-	return sha256.Sum256(appendAggregateInput(append(input, root.Hash[:]...), kind, root.Aggregate))
+	input, _ := buildDirectoryLeafInput(buffer[:], key, kind, root)
+	return sha256.Sum256(input)
+}
+
+// buildDirectoryLeafInput returns the hash input, in buffer if it fits, and the offset of the hash of root in it.
+func buildDirectoryLeafInput(buffer, key []byte, kind Kind, root *Digest) (input []byte, hashOffset int) {
+	input = append(appendKeyInput(buffer[:0], tagDirectoryLeaf, key), byte(kind))
+	return appendAggregateInput(append(input, root.Hash[:]...), kind, root.Aggregate), len(input)
+}
+
+// copyHash copies HashBytes. An assignment of arrays that may overlap would call memmove.
+func copyHash(destination, source []byte) {
+	const half = HashBytes / 2
+	*(*[half]byte)(destination[half:]) = [half]byte(source[half:])
+	*(*[half]byte)(destination) = [half]byte(source)
 }
 
 func hashEmptyState() Hash { return sha256.Sum256([]byte{tagEmptyState}) }

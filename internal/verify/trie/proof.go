@@ -74,12 +74,10 @@ type decoder struct {
 	treePath, directoryPath [MaxKeyBytes]byte
 	inDirectory             bool
 	kind                    Kind
-	longParts               []LongPart
 	revealedBytes           int
 	// bodies holds the unpacked bodies. When it grows, earlier slices keep the old array alive.
 	bodies []byte
-	// hashInput holds the padded hash input of the largest leaf.
-	hashInput [3 + MaxKeyBytes + MaxPartCount*(1+HashBytes) + maxPaddingBytes]byte
+	hashes hashQueue
 }
 
 // Verify decodes data and checks that it is a pruned copy of the state with this root. The proof
@@ -114,40 +112,44 @@ func (p *Proof) decode(data []byte, heldParts []LongPart) (Hash, error) {
 	p.verified = false
 	p.directory, p.trees, p.terminals, p.keys, p.parts = p.directory[:0], p.trees[:0], p.terminals[:0], p.keys[:0], p.parts[:0]
 	d := &p.decoder
-	d.reader, d.longParts, d.revealedBytes = codec.NewReader(data), append(d.longParts[:0], heldParts...), 0
+	d.reader, d.revealedBytes = codec.NewReader(data), 0
+	d.hashes.reset(heldParts)
 	d.path, d.inDirectory, d.kind, d.bodies = d.directoryPath[:], true, Plain, d.bodies[:0]
 	if version := d.reader.ReadUint8(); version != ProofVersion && d.reader.Err() == nil {
 		return Hash{}, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, version, ProofVersion)
 	}
-	var root Digest
-	if rootType := NodeType(d.reader.ReadUint8()); rootType == emptyNode {
-		root.Hash = hashEmptyState()
-	} else {
-		p.decodeNode(&root, rootType, 0)
+	rootType := NodeType(d.reader.ReadUint8())
+	if rootType == emptyNode {
+		return hashEmptyState(), d.reader.Finish()
 	}
-	return root.Hash, d.reader.Finish()
+	p.decodeNode(rootType, 0)
+	if err := d.reader.Finish(); err != nil {
+		return Hash{}, err
+	}
+	d.hashes.flush()
+	return d.hashes.subtrees[0].Hash, nil
 }
 
-// decodeNode decodes one subtree into digest. Each level adds to knownBits, so the depth of the
+// decodeNode adds one subtree to the hashQueue, unless it fails. Each level adds to knownBits, so the depth of the
 // recursion is at most the number of bits of a key, in the directory and again in a tree.
-func (p *Proof) decodeNode(digest *Digest, nodeType NodeType, knownBits int) {
+func (p *Proof) decodeNode(nodeType NodeType, knownBits int) {
 	d := &p.decoder
 	switch {
 	case d.reader.Err() != nil:
 	case nodeType == InnerNode:
-		p.decodeInner(digest, knownBits)
+		p.decodeInner(knownBits)
 	case nodeType == PrunedNode:
-		p.decodePruned(digest, knownBits)
+		p.decodePruned(knownBits)
 	case nodeType != LeafNode:
 		d.reader.Failf("node type is %d, expected at most %d", nodeType, LeafNode)
 	case d.inDirectory:
-		p.decodeDirectoryLeaf(digest, knownBits)
+		p.decodeDirectoryLeaf(knownBits)
 	default:
-		p.decodeLeaf(digest, knownBits)
+		p.decodeLeaf(knownBits)
 	}
 }
 
-func (p *Proof) decodeInner(digest *Digest, knownBits int) {
+func (p *Proof) decodeInner(knownBits int) {
 	const typePairCount = nodeTypeCount * nodeTypeCount
 	d := &p.decoder
 	header := d.reader.ReadCount("inner node header", 8*MaxKeyBytes*typePairCount)
@@ -162,13 +164,14 @@ func (p *Proof) decodeInner(digest *Digest, knownBits int) {
 			d.reader.Failf("prefix has nonzero padding after bit %d", bit)
 		}
 	}
-	var left, right Digest
 	branchBit := byte(0x80 >> (bit & 7))
 	d.path[bit>>3] &^= branchBit
-	p.decodeNode(&left, NodeType(header/nodeTypeCount%nodeTypeCount), bit+1)
+	p.decodeNode(NodeType(header/nodeTypeCount%nodeTypeCount), bit+1)
 	d.path[bit>>3] |= branchBit
-	p.decodeNode(&right, NodeType(header%nodeTypeCount), bit+1)
-	digest.SetInner(d.kind, d.path, bit, &left, &right)
+	p.decodeNode(NodeType(header%nodeTypeCount), bit+1)
+	if d.reader.Err() == nil {
+		d.hashes.addInner(d.kind, d.path, bit)
+	}
 }
 
 // extendPath reads the bytes of the path from the first one that is not wholly known up to length.
@@ -195,8 +198,9 @@ func (d *decoder) decodeKey(knownBits int) []byte {
 	return key
 }
 
-func (p *Proof) decodePruned(digest *Digest, knownBits int) {
+func (p *Proof) decodePruned(knownBits int) {
 	d := &p.decoder
+	digest := d.hashes.addSubtree()
 	if hash := d.reader.ReadBytes(HashBytes); hash != nil {
 		copyHash(digest.Hash[:], hash)
 	}
@@ -210,22 +214,23 @@ func (p *Proof) decodePruned(digest *Digest, knownBits int) {
 	node.pruned, node.aggregate = true, digest.Aggregate
 }
 
-func (p *Proof) decodeDirectoryLeaf(digest *Digest, knownBits int) {
+func (p *Proof) decodeDirectoryLeaf(knownBits int) {
 	d := &p.decoder
 	startOffset := d.reader.Offset()
 	key := d.decodeKey(knownBits)
 	tree := provenTree{kind: Kind(d.reader.ReadCount("tree kind", int(Summed))), terminalStart: len(p.terminals)}
-	var root Digest
 	d.path, d.inDirectory, d.kind = d.treePath[:], false, tree.kind
-	p.decodeNode(&root, NodeType(d.reader.ReadUint8()), 0)
+	p.decodeNode(NodeType(d.reader.ReadUint8()), 0)
 	d.path, d.inDirectory, d.kind = d.directoryPath[:], true, Plain
 	tree.terminalEnd, tree.encodedBytes = len(p.terminals), d.reader.Offset()-startOffset
 	p.addTerminal(8 * len(key)).partStart = uint32(len(p.trees))
 	p.trees = append(p.trees, tree)
-	digest.Hash = hashDirectoryLeaf(key, tree.kind, &root)
+	if d.reader.Err() == nil {
+		d.hashes.addDirectoryLeaf(key, tree.kind)
+	}
 }
 
-func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
+func (p *Proof) decodeLeaf(knownBits int) {
 	d := &p.decoder
 	key := d.decodeKey(knownBits)
 	partStart, partCount := len(p.parts), d.reader.ReadCount("part count", PackedBodyFlag+MaxPartCount)
@@ -237,7 +242,8 @@ func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
 		return
 	}
 	p.parts = slices.Grow(p.parts, partCount)[:partStart+partCount]
-	input, end := &d.hashInput, len(appendKeyInput(d.hashInput[:0], tagLeaf, key))
+	input := d.hashes.startInput()
+	end := len(appendKeyInput(input[:0], tagLeaf, key))
 	var withheld PartMask
 	for index, parts := 0, p.parts[partStart:]; index < len(parts); index, isPacked = index+1, false {
 		switch header := d.reader.ReadCount("part header", 2*max(MaxPartBytes, MaxProofParts)+1); {
@@ -251,36 +257,37 @@ func (p *Proof) decodeLeaf(digest *Digest, knownBits int) {
 			parts[index], input[end] = d.reader.ReadBytes(header/2), byte(header/2)
 			end += 1 + copy(input[end+1:], parts[index])
 		default:
-			part := d.decodeLongPart(header, isPacked, key)
-			if part == nil {
+			partIndex := d.decodeLongPart(header, isPacked, key)
+			if d.reader.Err() != nil {
 				return
 			}
+			part := &d.hashes.longParts[partIndex]
 			if part.withheld {
 				withheld |= 1 << index
 			}
 			parts[index], input[end] = part.data, hashedPartMarker
-			copyHash(input[end+1:], part.hash[:])
+			d.hashes.usePart(partIndex, end+1)
 			end += 1 + HashBytes
 		}
 	}
-	*(*[maxPaddingBytes]byte)(input[end:]) = [maxPaddingBytes]byte{}
-	digest.Aggregate = GetLeafAggregate(d.kind, key)
+	subtree := d.hashes.addSubtree()
+	subtree.Aggregate = GetLeafAggregate(d.kind, key)
 	leaf := p.addTerminal(8 * len(key))
-	leaf.partStart, leaf.partEnd, leaf.withheld, leaf.aggregate = uint32(partStart), uint32(len(p.parts)), withheld, digest.Aggregate
-	hashMessage(&digest.Hash, nil, input[:], end)
+	leaf.partStart, leaf.partEnd, leaf.withheld, leaf.aggregate = uint32(partStart), uint32(len(p.parts)), withheld, subtree.Aggregate
+	d.hashes.finishInput(subtree, end)
 }
 
-// decodeLongPart returns a part of the leaf with key, or nil after an error.
-func (d *decoder) decodeLongPart(header int, isPacked bool, key []byte) *LongPart {
+// decodeLongPart returns the index of a part of the leaf with key in the list of long parts, unless it fails.
+func (d *decoder) decodeLongPart(header int, isPacked bool, key []byte) (partIndex int) {
+	partIndex = len(d.hashes.longParts)
 	if header&1 != 0 && header != hashOnlyPartHeader {
-		if header/2 > len(d.longParts) {
-			d.reader.Failf("part refers to long part %d, expected less than %d", header/2-1, len(d.longParts))
-			return nil
+		if header/2 > partIndex {
+			d.reader.Failf("part refers to long part %d, expected less than %d", header/2-1, partIndex)
 		}
-		return &d.longParts[header/2-1]
+		return header/2 - 1
 	}
-	d.longParts = append(d.longParts, LongPart{})
-	part := &d.longParts[len(d.longParts)-1]
+	d.hashes.longParts = append(d.hashes.longParts, LongPart{})
+	part := &d.hashes.longParts[partIndex]
 	if part.withheld = header == hashOnlyPartHeader; part.withheld {
 		part.data = d.reader.ReadBytes(HashBytes)
 		copy(part.hash[:], part.data)
@@ -288,10 +295,9 @@ func (d *decoder) decodeLongPart(header int, isPacked bool, key []byte) *LongPar
 		if part.data = d.reader.ReadBytes(header / 2); isPacked {
 			part.data = d.unpackBody(key, part.data)
 		}
-		hashBytes(&part.hash, part.data)
 		d.revealedBytes += len(part.data)
 	}
-	return part
+	return partIndex
 }
 
 func (d *decoder) unpackBody(key, packed []byte) []byte {

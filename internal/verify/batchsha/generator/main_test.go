@@ -12,6 +12,6 @@ func TestCommittedAssemblyIsCurrent(t *testing.T) {
 		t.Fatal(err)
 	}
 	if !bytes.Equal(committed, generateAssembly()) {
-		t.Fatal("kernel_amd64.s differs from the generator's output: run go generate ./internal/store/batchsha")
+		t.Fatal("kernel_amd64.s differs from the generator's output: run go generate ./internal/verify/batchsha")
 	}
 }

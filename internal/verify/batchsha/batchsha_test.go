@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
+
+const longMessageBytes = 1 << 20
 
 type namedFeatures struct {
 	name string
@@ -72,10 +72,10 @@ func sliceAtEdge(page []byte, length int, isAtEnd bool) []byte {
 }
 
 // checkBatch hashes count messages of length that it builds in buffer. The outputs after count are nil.
-func checkBatch(t *testing.T, buffer []byte, length, count int, outputs *[LaneCount]*trie.Hash) {
+func checkBatch(t *testing.T, buffer []byte, length, count int, outputs *[LaneCount]*Hash) {
 	stride := BlockBytes * CountBlocks(length)
 	copy(buffer, generateBytes(byte(length), len(buffer)))
-	var expected [LaneCount]trie.Hash
+	var expected [LaneCount]Hash
 	for index := range count {
 		expected[index] = sha256.Sum256(buffer[index*stride:][:length])
 		Pad(buffer[index*stride:], length)
@@ -96,9 +96,9 @@ func TestHashBatchEqualsStandardLibrary(t *testing.T) {
 	runWithEachKernel(t, func(t *testing.T) {
 		for length := range 5 * BlockBytes {
 			for count := range LaneCount + 1 {
-				var outputs [LaneCount]*trie.Hash
+				var outputs [LaneCount]*Hash
 				for index := range count {
-					outputs[index] = new(trie.Hash)
+					outputs[index] = new(Hash)
 				}
 				checkBatch(t, make([]byte, count*BlockBytes*CountBlocks(length)), length, count, &outputs)
 			}
@@ -107,20 +107,28 @@ func TestHashBatchEqualsStandardLibrary(t *testing.T) {
 }
 
 func checkHasher(t *testing.T, hasher *Hasher, messages [][]byte) {
-	hashes := make([]trie.Hash, len(messages))
+	hashes := make([]Hash, len(messages))
 	for index, message := range messages {
-		hasher.Submit(message, &hashes[index])
+		if len(message)%3 == index%3 {
+			padded := append(bytes.Clone(message), generateBytes(0, MaxPaddingBytes)...)
+			PadWithSlack(padded, len(message))
+			hasher.SubmitPadded(padded[:BlockBytes*CountBlocks(len(message))], &hashes[index])
+		} else {
+			hasher.Submit(message, &hashes[index])
+		}
 	}
 	hasher.Flush()
 	for index, message := range messages {
-		if expected := sha256.Sum256(message); hashes[index] != expected {
-			t.Fatalf("message %d of %d, of %d bytes, has hash %x, expected %x", index, len(messages), len(message), hashes[index], expected)
+		var single Hash
+		Sum(message, &single)
+		if expected := sha256.Sum256(message); hashes[index] != expected || single != expected {
+			t.Fatalf("message %d of %d, of %d bytes, has hash %x, and %x alone, expected %x", index, len(messages), len(message), hashes[index], single, expected)
 		}
 	}
 }
 
 func TestHasherEqualsStandardLibrary(t *testing.T) {
-	data := generateBytes(1, trie.MaxPartBytes+LaneCount)
+	data := generateBytes(1, longMessageBytes+LaneCount)
 	runWithEachKernel(t, func(t *testing.T) {
 		var hasher Hasher
 		for length := range 5 * BlockBytes {
@@ -138,7 +146,7 @@ func TestHasherEqualsStandardLibrary(t *testing.T) {
 			}
 			checkHasher(t, &hasher, messages)
 		}
-		checkHasher(t, &hasher, [][]byte{data[:33], data[:trie.MaxPartBytes], data[1:][:trie.MaxPartBytes-1]})
+		checkHasher(t, &hasher, [][]byte{data[:33], data[:longMessageBytes], data[1:][:longMessageBytes-1]})
 	})
 }
 
@@ -151,9 +159,9 @@ func TestKernelsStayInsideBuffers(t *testing.T) {
 		}
 		for _, isAtEnd := range []bool{false, true} {
 			var hasher Hasher
-			var outputs [LaneCount]*trie.Hash
+			var outputs [LaneCount]*Hash
 			for count := 1; count <= LaneCount; count++ {
-				outputs[count-1] = (*trie.Hash)(sliceAtEdge(outputPages[count-1], trie.HashBytes, isAtEnd))
+				outputs[count-1] = (*Hash)(sliceAtEdge(outputPages[count-1], sha256.Size, isAtEnd))
 				for length := range 4*BlockBytes - lengthBytes {
 					checkBatch(t, sliceAtEdge(messagePage, count*BlockBytes*CountBlocks(length), isAtEnd), length, count, &outputs)
 					for index, output := range outputs[:count] {
@@ -198,9 +206,9 @@ func reportCompressionTime(b *testing.B, compressionCount int) {
 func BenchmarkHashBatch(b *testing.B) {
 	const length = 100
 	messages := make([]byte, LaneCount*BlockBytes*CountBlocks(length))
-	var outputs [LaneCount]*trie.Hash
+	var outputs [LaneCount]*Hash
 	for index := range outputs {
-		outputs[index] = new(trie.Hash)
+		outputs[index] = new(Hash)
 		Pad(messages[index*len(messages)/LaneCount:], length)
 	}
 	for _, count := range []int{1, 2, 6, 8, 10, LaneCount} {
@@ -217,12 +225,12 @@ func BenchmarkHashBatch(b *testing.B) {
 
 // BenchmarkHasher hashes messages whose lengths are uniform in a range.
 func BenchmarkHasher(b *testing.B) {
-	data := generateBytes(3, trie.MaxPartBytes)
+	data := generateBytes(3, longMessageBytes)
 	for _, input := range []struct{ count, minBytes, maxBytes int }{
-		{256, 70, 110}, {50, 33, 500}, {8, 33, 4000}, {64, 33, trie.MaxPartBytes}, {1, trie.MaxPartBytes, trie.MaxPartBytes},
+		{256, 70, 110}, {50, 33, 500}, {8, 33, 4000}, {64, 33, longMessageBytes}, {1, longMessageBytes, longMessageBytes},
 	} {
 		random := rand.New(rand.NewPCG(3, 4))
-		messages, hashes, compressionCount := make([][]byte, input.count), make([]trie.Hash, input.count), 0
+		messages, hashes, compressionCount := make([][]byte, input.count), make([]Hash, input.count), 0
 		for index := range messages {
 			messages[index] = data[:input.minBytes+random.IntN(input.maxBytes-input.minBytes+1)]
 			compressionCount += CountBlocks(len(messages[index]))

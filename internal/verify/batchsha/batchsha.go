@@ -8,8 +8,6 @@ package batchsha
 import (
 	"crypto/sha256"
 	"encoding/binary"
-
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 const (
@@ -23,32 +21,45 @@ const (
 	minPaddingBytes = 1 + lengthBytes
 )
 
+// Hash is a SHA-256 digest.
+type Hash = [sha256.Size]byte
+
 // CountBlocks returns the number of blocks of a message of messageBytes, once it is padded.
 func CountBlocks(messageBytes int) int {
-	return (messageBytes + minPaddingBytes + BlockBytes - 1) / BlockBytes
+	return int(uint(messageBytes+minPaddingBytes+BlockBytes-1) / BlockBytes)
 }
 
 // Pad appends the padding of SHA-256 to the message in buffer[:messageBytes]. It writes only to the first
 // CountBlocks(messageBytes) blocks of buffer.
-func Pad(buffer []byte, messageBytes int) { padTail(buffer, messageBytes, messageBytes) }
+func Pad(buffer []byte, messageBytes int) {
+	clear(buffer[messageBytes : BlockBytes*CountBlocks(messageBytes)])
+	markTail(buffer, messageBytes, messageBytes)
+}
 
-// padTail pads buffer[:tailBytes], which starts a block and ends a message of messageBytes.
-func padTail(buffer []byte, tailBytes, messageBytes int) {
-	padding := buffer[tailBytes : BlockBytes*CountBlocks(tailBytes)]
-	clear(padding)
-	padding[0] = 0x80
-	binary.BigEndian.PutUint64(padding[len(padding)-lengthBytes:], 8*uint64(messageBytes))
+// MaxPaddingBytes is the length of the longest padding.
+const MaxPaddingBytes = BlockBytes + lengthBytes
+
+// PadWithSlack is Pad for a buffer that has MaxPaddingBytes after the message, which it overwrites. That spares a call.
+func PadWithSlack(buffer []byte, messageBytes int) {
+	*(*[MaxPaddingBytes]byte)(buffer[messageBytes:]) = [MaxPaddingBytes]byte{}
+	markTail(buffer, messageBytes, messageBytes)
+}
+
+// markTail pads buffer[:tailBytes], which starts a block and ends a message of messageBytes. Zeros must follow it.
+func markTail(buffer []byte, tailBytes, messageBytes int) {
+	buffer[tailBytes] = 0x80
+	binary.BigEndian.PutUint64(buffer[BlockBytes*CountBlocks(tailBytes)-lengthBytes:], 8*uint64(messageBytes))
 }
 
 // HashBatch sets each of the first count outputs to the hash of the message with the same index. messages holds count
 // padded messages of blockCount blocks each, without gaps, and count is at most LaneCount.
-func HashBatch(messages []byte, blockCount, count int, outputs *[LaneCount]*trie.Hash) {
+func HashBatch(messages []byte, blockCount, count int, outputs *[LaneCount]*Hash) {
 	stride := BlockBytes * blockCount
 	var lanes [LaneCount]lane
 	for index, output := range outputs[:count] {
 		padded := messages[index*stride : (index+1)*stride]
 		if selected.isPortable() {
-			*output = sha256.Sum256(padded[:binary.BigEndian.Uint64(padded[stride-lengthBytes:])/8])
+			SumPadded(padded, output)
 		} else {
 			lanes[index] = lane{blocks: &padded[0], input: &initialState, output: output}
 		}

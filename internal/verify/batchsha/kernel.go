@@ -1,17 +1,15 @@
 package batchsha
 
-import "github.com/proofjoin/proofjoin/internal/verify/trie"
-
 // lane is the argument of a kernel for one message. A chaining value has the byte order of a hash, so a message can move to
 // another lane or kernel between two calls, and the value after its last block is its hash. The generator knows this layout.
 type lane struct {
 	blocks *byte
 	// input is the chaining value before blocks, and output takes the one after them. They may be the same.
-	input, output *trie.Hash
+	input, output *Hash
 }
 
 // initialState is the chaining value before the first block, from section 5.3.3 of FIPS 180-4.
-var initialState = trie.Hash{
+var initialState = Hash{
 	0x6a, 0x09, 0xe6, 0x67, 0xbb, 0x67, 0xae, 0x85, 0x3c, 0x6e, 0xf3, 0x72, 0xa5, 0x4f, 0xf5, 0x3a,
 	0x51, 0x0e, 0x52, 0x7f, 0x9b, 0x05, 0x68, 0x8c, 0x1f, 0x83, 0xd9, 0xab, 0x5b, 0xe0, 0xcd, 0x19,
 }
@@ -48,6 +46,8 @@ func selectKernels(cpu features) kernelSet {
 }
 
 func (k kernelSet) isPortable() bool { return k.minAVX512Count == 0 }
+
+func (k kernelSet) hasSHANI() bool { return k.minAVX512Count > 1 }
 
 // compress runs blockCount blocks, at least 1, of each of the first count lanes. It may overwrite the other lanes with copies of
 // the last one: the AVX-512 kernel reads all inputs before it writes an output, so these store the same result again.
