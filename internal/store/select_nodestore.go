@@ -8,16 +8,17 @@ import "github.com/proofjoin/proofjoin/internal/store/nodestore"
 //
 //nolint:revive // The aliased types have the documentation.
 type (
-	Store      = nodestore.Store
-	Snapshot   = nodestore.Snapshot
-	Tree       = nodestore.Tree
-	Prover     = nodestore.Prover
-	Batch      = nodestore.Batch
-	BatchTree  = nodestore.BatchTree
-	View       = nodestore.View
-	Loader     = nodestore.Loader
-	TreeLoader = nodestore.TreeLoader
-	Importer   = nodestore.Importer
+	Store       = nodestore.Store
+	Snapshot    = nodestore.Snapshot
+	Tree        = nodestore.Tree
+	Prover      = nodestore.Prover
+	Batch       = nodestore.Batch
+	BatchTree   = nodestore.BatchTree
+	View        = nodestore.View
+	Loader      = nodestore.Loader
+	TreeLoader  = nodestore.TreeLoader
+	Importer    = nodestore.Importer
+	ChunkSource = nodestore.ChunkSource
 )
 
 // The constructors of the node store.

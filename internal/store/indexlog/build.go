@@ -13,15 +13,17 @@ import (
 // BuildPartition returns the index of p, from the result of DecodeLeaves. No leaf is cached.
 func (p *Partition) BuildPartition(allocator node.Allocator, kind trie.Kind, leaves []Leaf) (node.Reference, error) {
 	root := buildNodes(allocator, kind, 0, len(leaves), func(index int) []byte { return leaves[index].ID }, func(index int) node.Reference {
-		leaf := &leaves[index]
-		return node.NewStub(allocator, &node.StubContent{
-			Digest: leaf.Digest, Label: record.GetIDLabel(leaf.ID), Location: leaf.Location, Delta: leaf.Delta, ByteCount: uint32(leaf.ByteCount),
-		}).GetReference()
+		return leaves[index].NewStub(allocator).GetReference()
 	})
 	if actual := root.GetHeader().GetDigest(); actual != p.Digest {
 		return 0, fmt.Errorf("%w: partition %x has hash %x, expected %x", segment.ErrCorrupt, p.ID, actual.Hash, p.Hash)
 	}
 	return root, nil
+}
+
+// NewStub returns the stub of l, whose leaf is not cached.
+func (l *Leaf) NewStub(allocator node.Allocator) *node.Stub {
+	return node.NewStub(allocator, &node.StubContent{Digest: l.Digest, Label: record.GetIDLabel(l.ID), Location: l.Location, Delta: l.Delta, ByteCount: uint32(l.ByteCount)})
 }
 
 // BuildRoot returns the tree t, in which subtrees stand for the partitions with the same indexes.

@@ -28,6 +28,9 @@ type State struct {
 	Metadata []byte
 	// Trees is in name order, and has no empty tree.
 	Trees []Tree
+	// Progress has what an unfinished import has stored, in the form of Trees. Only the next import reads it. No
+	// checkpoint carries it over, so the segments that it needs stay for as long as it does.
+	Progress []Tree
 }
 
 // Tree is the index of one tree. Its partitions are disjoint and in key order.
@@ -104,10 +107,17 @@ func (s *State) MeasureSegments() map[uint32]int64 {
 
 // Encode returns the metadata, and each tree with a record list of its partitions: by id, the summary and the chain.
 func (s *State) Encode() []byte {
-	data := codec.AppendPrefixed(nil, s.Metadata)
+	data := appendTrees(codec.AppendPrefixed(nil, s.Metadata), s.Trees)
+	if len(s.Progress) > 0 {
+		data = appendTrees(append(data, transfer.TreeListEnd...), s.Progress)
+	}
+	return data
+}
+
+func appendTrees(data []byte, trees []Tree) []byte {
 	var list record.Writer
 	var payload []byte
-	for _, tree := range s.Trees {
+	for _, tree := range trees {
 		list.Reset(list.Bytes[:0])
 		for _, partition := range tree.Partitions {
 			payload = appendSummary(payload[:0], &partition.Subtree)
@@ -129,7 +139,15 @@ func DecodeState(data []byte) (*State, error) {
 	}
 	reader := codec.NewReader(data)
 	state.Metadata = bytes.Clone(reader.ReadPrefixed("metadata", math.MaxInt))
-	records, err := transfer.ReadTreeRecords(&reader)
+	var err error
+	if state.Trees, err = readTrees(&reader); err == nil {
+		state.Progress, err = readTrees(&reader)
+	}
+	return state, err
+}
+
+func readTrees(reader *codec.Reader) (trees []Tree, err error) {
+	records, err := transfer.ReadTreeRecords(reader)
 	if err != nil {
 		return nil, fmt.Errorf("%w: state record: %w", segment.ErrCorrupt, err)
 	}
@@ -138,9 +156,9 @@ func DecodeState(data []byte) (*State, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%w: partitions of tree %q: %w", segment.ErrCorrupt, tree.Name, err)
 		}
-		state.Trees = append(state.Trees, Tree{tree.Name, tree.Kind, partitions})
+		trees = append(trees, Tree{tree.Name, tree.Kind, partitions})
 	}
-	return state, nil
+	return trees, nil
 }
 
 func decodePartitions(data []byte) (partitions []*Partition, err error) {

@@ -47,21 +47,29 @@ func (d *Decoder) CheckRecord(stub *node.Stub, record []byte, kind trie.Kind) er
 	return nil
 }
 
-// DecodeEntries is DecodeLeaf for a transfer or a check of the whole store. It hashes every byte of the entries, so it does
+// ReadEntries returns the entries of DecodeLeaf, for a transfer whose receiver hashes them. They are valid until the next call.
+func (d *Decoder) ReadEntries(stub *node.Stub, record []byte, kind trie.Kind) ([]trie.Leaf, error) {
+	if err := d.CheckRecord(stub, record, kind); err != nil {
+		return nil, err
+	}
+	d.entries = d.entries[:0]
+	for index := range d.merger.tree.Entries {
+		key, value := d.merger.tree.GetEntry(index)
+		d.entries = append(d.entries, trie.Leaf{Key: key, Value: value})
+	}
+	return d.entries, nil
+}
+
+// DecodeEntries is ReadEntries for a check of the whole store. It hashes every byte of the entries, so it does
 // not rely on the checksum. The entries are valid until the next call.
 func (d *Decoder) DecodeEntries(stub *node.Stub, record []byte, kind trie.Kind) ([]trie.Leaf, error) {
 	// The first pass uses the hashes of the groups as a load does, and the second uses none.
-	if err := d.CheckRecord(stub, record, kind); err != nil {
+	if _, err := d.ReadEntries(stub, record, kind); err != nil {
 		return nil, err
 	}
 	d.builder.AllowsSparse = false
 	err := d.checkDigest(stub, &d.builder)
 	if err == nil {
-		d.entries = d.entries[:0]
-		for index := range d.merger.tree.Entries {
-			key, value := d.merger.tree.GetEntry(index)
-			d.entries = append(d.entries, trie.Leaf{Key: key, Value: value})
-		}
 		err = d.checkStoredPartHashes()
 	}
 	if err != nil {

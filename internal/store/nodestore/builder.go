@@ -13,17 +13,56 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// leafBuilder writes the leaves of sorted entries, adjacent on disk and in key order, in bounded memory.
-type leafBuilder struct {
-	treeName string
-	stream   *segment.Stream
-	addLeaf  func(indexlog.Leaf) error
-
+// entryCutter cuts sorted entries, which may be untrusted, into leaves.
+type entryCutter struct {
 	cutter cutter[trie.Leaf]
 	// arena has the pending entries. It is never reset, so the garbage collector frees each block after its last entry.
 	arena   engine.Arena
 	lastKey []byte
-	writer  leafWriter
+}
+
+// addEntry copies an entry. One that is out of order changes nothing.
+func (c *entryCutter) addEntry(key []byte, value trie.Value) error {
+	bit, err := c.advanceKey(key)
+	if err != nil {
+		return err
+	}
+	return c.cutter.add(trie.Leaf{Key: c.lastKey, Value: c.arena.Copy(value)}, bit, len(key)+len(value))
+}
+
+// skipLeaf emits the pending entries, which precede an existing leaf with this id.
+func (c *entryCutter) skipLeaf(id []byte) error {
+	bit, err := c.advanceKey(id)
+	if err != nil {
+		return err
+	}
+	return c.cutter.finishBefore(bit)
+}
+
+func (c *entryCutter) advanceKey(key []byte) (bit int, err error) {
+	if bit = noBit; c.lastKey != nil {
+		if bit = trie.FindCritBit(c.lastKey, key); bit < 0 || trie.GetBit(key, bit) == 0 {
+			return 0, fmt.Errorf("key %x follows key %x, expected increasing keys of which none is a prefix of another", key, c.lastKey)
+		}
+	}
+	c.lastKey = c.arena.Copy(key)
+	return bit, nil
+}
+
+// finishSubtree emits the pending entries. The next entry starts another subtree.
+func (c *entryCutter) finishSubtree() error {
+	c.lastKey = nil
+	return c.cutter.finish()
+}
+
+// leafBuilder writes the leaves of sorted entries, adjacent on disk and in key order, in bounded memory.
+type leafBuilder struct {
+	entryCutter
+	treeName string
+	stream   *segment.Stream
+	addLeaf  func(indexlog.Leaf) error
+
+	writer leafWriter
 	// builder builds each leaf only for its hashes.
 	builder fragment.Builder
 	// hasFailedWrite separates a fault of the disk from one of the input.
@@ -37,24 +76,6 @@ func newLeafBuilder(treeName string, kind trie.Kind, limit node.SizeLimit, strea
 	return b
 }
 
-// addEntry copies an entry. One that is out of order changes nothing.
-func (b *leafBuilder) addEntry(key []byte, value trie.Value) error {
-	bit := noBit
-	if b.lastKey != nil {
-		if bit = trie.FindCritBit(b.lastKey, key); bit < 0 || trie.GetBit(key, bit) == 0 {
-			return fmt.Errorf("key %x follows key %x, expected increasing keys of which none is a prefix of another", key, b.lastKey)
-		}
-	}
-	b.lastKey = b.arena.Copy(key)
-	return b.cutter.add(trie.Leaf{Key: b.lastKey, Value: b.arena.Copy(value)}, bit, len(key)+len(value))
-}
-
-// finishSubtree writes the pending entries. The next entry starts another subtree.
-func (b *leafBuilder) finishSubtree() error {
-	b.lastKey = nil
-	return b.cutter.finish()
-}
-
 func (b *leafBuilder) writeLeaf(entries []trie.Leaf) error {
 	b.builder.Allocator = new(node.HeapAllocator)
 	subtree := b.builder.BuildSubtree(entries)
@@ -63,10 +84,13 @@ func (b *leafBuilder) writeLeaf(entries []trie.Leaf) error {
 		b.hasFailedWrite = true
 		return err
 	}
+	return b.addLeaf(indexlog.Leaf{Location: location, Subtree: describeLeaf(entries, subtree)})
+}
+
+// describeLeaf returns the id, the digest and the size of subtree, which was built from entries.
+func describeLeaf(entries []trie.Leaf, subtree node.Reference) transfer.Subtree {
 	label := node.GetSharedLabel(entries[0].Key, entries[len(entries)-1].Key)
-	return b.addLeaf(indexlog.Leaf{Location: location, Subtree: transfer.Subtree{
-		ID: record.AppendID(nil, label.Key, label.Bits), Digest: subtree.GetHeader().GetDigest(), ByteCount: uint64(node.CountBytes(entries)),
-	}})
+	return transfer.Subtree{ID: record.AppendID(nil, label.Key, label.Bits), Digest: subtree.GetHeader().GetDigest(), ByteCount: uint64(node.CountBytes(entries))}
 }
 
 // indexBuilder writes the partitions of sorted leaves, in bounded memory.

@@ -2,9 +2,13 @@ package nodestore
 
 import (
 	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/indexlog"
+	"github.com/proofjoin/proofjoin/internal/store/leaf"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/store/transfer"
@@ -66,19 +70,49 @@ func appendChunkSubtrees(destination []transfer.Subtree, root node.Reference, ma
 
 // AppendChunk appends the chunk, of at most about 8 MiB, that request names. request may be untrusted.
 func (v *View) AppendChunk(destination, request []byte) ([]byte, error) {
+	return v.appendResponse(destination, request, func(chunk *transfer.ChunkWriter, kind trie.Kind, partition *indexlog.Partition) error {
+		chunk.Reserve(min(partition.ByteCount, v.snapshot.store.options.ChunkBytes))
+		return v.visitLeaves(kind, partition, chunk.Overlaps, (*leaf.Decoder).ReadEntries, func(entries []trie.Leaf) error {
+			for _, entry := range entries {
+				chunk.AddEntry(entry.Key, entry.Value)
+			}
+			return chunk.CheckSize()
+		})
+	})
+}
+
+// AppendListing appends the listing of the leaves that request, which may be untrusted, names. It reads only the index.
+func (v *View) AppendListing(destination, request []byte) ([]byte, error) {
+	return v.appendResponse(destination, request, func(listing *transfer.ChunkWriter, _ trie.Kind, partition *indexlog.Partition) error {
+		store := v.snapshot.store
+		return store.readPartition(store.viewReaders, partition, func(leaves []indexlog.Leaf) error {
+			for index := range leaves {
+				listing.AddLeaf(&leaves[index].Subtree)
+			}
+			return listing.CheckSize()
+		})
+	})
+}
+
+func (v *View) appendResponse(destination, request []byte, addPartition func(*transfer.ChunkWriter, trie.Kind, *indexlog.Partition) error) ([]byte, error) {
+	if v.isClosed() {
+		return destination, engine.ErrClosed
+	}
 	hasTree := func(name string) bool { return v.snapshot.trees[name] != nil }
-	return transfer.AppendChunk(destination, request, v.snapshot.store.options.ChunkBytes, hasTree, func(chunk *transfer.ChunkWriter) error {
-		tree := v.state.FindTree(chunk.TreeName)
-		for _, partition := range tree.Partitions {
-			if !record.GetIDLabel(partition.ID).Overlaps(chunk.Range) {
+	return transfer.AppendChunk(destination, request, 0, hasTree, func(writer *transfer.ChunkWriter) error {
+		tree := v.state.FindTree(writer.TreeName)
+		start := sort.Search(len(tree.Partitions), func(index int) bool {
+			return record.GetIDLabel(tree.Partitions[index].ID).Locate(writer.Range.Start) != trie.After
+		})
+		for _, partition := range tree.Partitions[start:] {
+			label := record.GetIDLabel(partition.ID)
+			if !label.Overlaps(writer.Range) {
+				break
+			}
+			if !writer.Overlaps(label) {
 				continue
 			}
-			if err := v.visitLeaves(tree.Kind, partition, chunk.Range, func(entries []trie.Leaf) error {
-				for _, entry := range entries {
-					chunk.AddEntry(entry.Key, entry.Value)
-				}
-				return chunk.CheckSize()
-			}); err != nil {
+			if err := addPartition(writer, tree.Kind, partition); err != nil {
 				return err
 			}
 		}

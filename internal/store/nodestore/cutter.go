@@ -32,16 +32,19 @@ func (c *cutter[T]) add(item T, leftBit, byteCount int) error {
 	c.byteCount += byteCount
 	// No later item can join the first subtree then.
 	for !c.limit.IsWithin(len(c.items), c.byteCount) {
-		if err := c.emitFirst(); err != nil {
+		if err := c.emitFirst(noBit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *cutter[T]) finish() error {
+func (c *cutter[T]) finish() error { return c.finishBefore(noBit) }
+
+// finishBefore emits all items. rightBit is the crit bit between the last and a subtree that the cutter does not get.
+func (c *cutter[T]) finishBefore(rightBit int) error {
 	for len(c.items) > 0 {
-		if err := c.emitFirst(); err != nil {
+		if err := c.emitFirst(rightBit); err != nil {
 			return err
 		}
 	}
@@ -49,7 +52,7 @@ func (c *cutter[T]) finish() error {
 }
 
 // emitFirst emits the longest prefix that is a whole subtree: one whose inner crit bits all exceed the two beside it.
-func (c *cutter[T]) emitFirst() error {
+func (c *cutter[T]) emitFirst(rightBit int) error {
 	count, subtreeBytes := 1, c.positions[0].byteCount
 	minBit, byteCount := math.MaxInt, subtreeBytes
 	for end := 2; end <= len(c.items); end++ {
@@ -58,7 +61,7 @@ func (c *cutter[T]) emitFirst() error {
 		if minBit < c.positions[0].leftBit || !c.limit.IsWithin(end, byteCount) {
 			break
 		}
-		if end == len(c.items) || c.positions[end].leftBit < minBit {
+		if end == len(c.items) && rightBit < minBit || end < len(c.items) && c.positions[end].leftBit < minBit {
 			count = end
 			subtreeBytes = byteCount
 		}

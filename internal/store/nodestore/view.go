@@ -11,6 +11,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
+	"github.com/proofjoin/proofjoin/internal/store/leaf"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -125,14 +126,17 @@ func (v *View) visitPartition(kind trie.Kind, partition *indexlog.Partition, vis
 	return v.snapshot.recordError(visit(subtree))
 }
 
-// visitLeaves calls visit with the verified entries of each leaf of partition that overlaps r, in key order.
-func (v *View) visitLeaves(kind trie.Kind, partition *indexlog.Partition, r trie.Range, visit func(entries []trie.Leaf) error) error {
+// entryDecoder is a method of leaf.Decoder that returns entries.
+type entryDecoder func(*leaf.Decoder, *node.Stub, []byte, trie.Kind) ([]trie.Leaf, error)
+
+// visitLeaves calls visit with the entries of each selected leaf of partition, in key order.
+func (v *View) visitLeaves(kind trie.Kind, partition *indexlog.Partition, isSelected func(trie.Label) bool, decode entryDecoder, visit func(entries []trie.Leaf) error) error {
 	return v.visitPartition(kind, partition, func(subtree node.Reference) error {
 		store, reader := v.snapshot.store, takeLeafReader()
 		defer reader.release()
 		var loads []leafLoad
 		for _, stub := range listStubs(subtree) {
-			if stub.GetLabel().Overlaps(r) {
+			if isSelected(stub.GetLabel()) {
 				loads = append(loads, leafLoad{stub: stub, location: stub.GetLocation()})
 			}
 		}
@@ -144,7 +148,7 @@ func (v *View) visitLeaves(kind trie.Kind, partition *indexlog.Partition, r trie
 			contents, err := reader.readRecords(store, store.viewReaders, reader.locations)
 			for index := 0; index < len(contents) && err == nil; index++ {
 				var entries []trie.Leaf
-				if entries, err = reader.decoder.DecodeEntries(batch[index].stub, contents[index], kind); err == nil {
+				if entries, err = decode(reader.decoder, batch[index].stub, contents[index], kind); err == nil {
 					err = visit(entries)
 				}
 			}
@@ -164,7 +168,7 @@ func (v *View) Verify(ctx context.Context) error {
 		for _, partition := range tree.Partitions {
 			if groupContext.Err() == nil {
 				group.Go(func() error {
-					return v.visitLeaves(tree.Kind, partition, trie.Range{}, func([]trie.Leaf) error { return groupContext.Err() })
+					return v.visitLeaves(tree.Kind, partition, func(trie.Label) bool { return true }, (*leaf.Decoder).DecodeEntries, func([]trie.Leaf) error { return groupContext.Err() })
 				})
 			}
 		}

@@ -108,7 +108,7 @@ func (i *Importer) loadWaitingLocked() error {
 // buildChunk writes the pages of each subtree of plan and checks its hash.
 func buildChunk(builder *treeBuilder, plan transfer.Plan, chunk []byte) ([]item, error) {
 	var result []item
-	err := plan.ReadChunk(chunk, builder.addEntry, func() (hash trie.Hash, err error) {
+	err := transfer.ReadChunk(chunk, plan.Subtrees, nil, builder.addEntry, func() (hash trie.Hash, err error) {
 		items, err := builder.finishSubtree(0)
 		if err != nil || len(items) == 0 {
 			return hash, err

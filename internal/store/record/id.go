@@ -43,3 +43,12 @@ func AreOrderedIDs(left, right []byte) (bit int, areOrdered bool) {
 	bit = trie.FindCritBit(left, right)
 	return bit, bit >= 0 && trie.GetBit(left, bit) == 0 && bit < min(GetIDLabel(left).Bits, GetIDLabel(right).Bits)
 }
+
+// CompareIDs returns 0 if one of two subtrees contains the other, and otherwise -1 or 1 for their order.
+func CompareIDs(a, b []byte) int {
+	bit := trie.FindCritBit(a, b)
+	if bit < 0 || bit >= min(GetIDLabel(a).Bits, GetIDLabel(b).Bits) {
+		return 0
+	}
+	return 2*int(trie.GetBit(a, bit)) - 1
+}

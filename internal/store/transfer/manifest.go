@@ -3,7 +3,11 @@
 // A state is a manifest and chunks, each of which starts with formatVersion. The manifest cuts each tree into subtrees, and
 // lists their ids, digests and sizes, from which the receiver recomputes the root. A request names a tree and the first and
 // last of some adjacent subtrees. Its chunk is the record list of their entries, without hashes. So each chunk is verified by
-// itself, and any store with the same root can serve it, whatever its engine and layout.
+// itself, and any store with the same root can serve it, whatever its layout.
+//
+// A receiver that has an older state narrows a request in two steps. It asks for a listing of the leaves in the subtrees that
+// differ, and requests only the leaves that it lacks. It adds a fingerprint of each entry that it has there, and the chunk
+// then refers to those entries. See journal/state-sync.md.
 package transfer
 
 import (
@@ -106,7 +110,7 @@ func readVersion(reader *codec.Reader) {
 type Plan struct {
 	TreeName string
 	Kind     trie.Kind
-	subtrees []Subtree
+	Subtrees []Subtree
 }
 
 // PlanChunks verifies manifest against root and groups its subtrees into chunks. Its errors wrap engine.ErrInvalidChunk.
@@ -114,8 +118,8 @@ func PlanChunks(root trie.Hash, manifest []byte) ([]Plan, error) {
 	reader := codec.NewReader(manifest)
 	readVersion(&reader)
 	chunkBytes := reader.ReadUvarint()
-	trees, err := ReadTreeRecords(&reader)
-	if err != nil {
+	trees, _ := ReadTreeRecords(&reader)
+	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: manifest: %w", engine.ErrInvalidChunk, err)
 	}
 	var plans []Plan
@@ -145,7 +149,7 @@ func SumTreeSizes(plans []Plan) (sizes []engine.TreeSize) {
 			sizes = append(sizes, engine.TreeSize{Name: plan.TreeName, Kind: plan.Kind})
 		}
 		size := &sizes[len(sizes)-1]
-		for _, subtree := range plan.subtrees {
+		for _, subtree := range plan.Subtrees {
 			size.EntryCount += subtree.Count
 			size.ByteCount += subtree.ByteCount
 		}
@@ -169,8 +173,7 @@ func ListChunkRequests(root trie.Hash, manifest []byte) ([][]byte, error) {
 	plans, err := PlanChunks(root, manifest)
 	requests := make([][]byte, len(plans))
 	for index, plan := range plans {
-		request := codec.AppendPrefixed([]byte{formatVersion}, plan.TreeName)
-		requests[index] = codec.AppendPrefixed(codec.AppendPrefixed(request, plan.subtrees[0].ID), plan.subtrees[len(plan.subtrees)-1].ID)
+		requests[index] = Request{TreeName: plan.TreeName, Ranges: []IDRange{{plan.Subtrees[0].ID, plan.Subtrees[len(plan.Subtrees)-1].ID}}}.Encode()
 	}
 	return requests, err
 }

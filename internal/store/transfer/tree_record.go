@@ -20,11 +20,18 @@ func (t TreeRecord) Append(destination []byte) []byte {
 	return codec.AppendPrefixed(append(codec.AppendPrefixed(destination, t.Name), byte(t.Kind)), t.List)
 }
 
-// ReadTreeRecords reads trees in name order until the end of the input.
+// TreeListEnd, which starts like no TreeRecord, ends a list of them before the end of the input.
+const TreeListEnd = "\x01\x00"
+
+// ReadTreeRecords reads trees in name order until the end of the input or TreeListEnd.
 func ReadTreeRecords(reader *codec.Reader) ([]TreeRecord, error) {
 	var trees []TreeRecord
 	for reader.Remaining() > 0 {
-		tree := TreeRecord{string(reader.ReadPrefixed("tree name", trie.MaxTreeNameBytes)), trie.Kind(reader.ReadUint8()), reader.ReadPrefixed("tree", math.MaxInt)}
+		name := string(reader.ReadPrefixed("tree name", trie.MaxTreeNameBytes))
+		if name == TreeListEnd[1:] {
+			break
+		}
+		tree := TreeRecord{name, trie.Kind(reader.ReadUint8()), reader.ReadPrefixed("tree", math.MaxInt)}
 		if err := engine.CheckTree(tree.Name, tree.Kind); err != nil {
 			reader.Failf("%v", err)
 		}

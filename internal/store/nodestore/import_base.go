@@ -1,0 +1,239 @@
+package nodestore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/indexlog"
+	"github.com/proofjoin/proofjoin/internal/store/leaf"
+	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/record"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/transfer"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// These bound the memory of one chunk, whose subtrees may cover any amount of data that has been deleted since.
+const (
+	maxBaseLeafCount   = 1 << 15
+	maxKnownEntryBytes = 12 << 20
+)
+
+// importBase is what a directory holds before an import. Its partitions may come from different states. All that is reused
+// is checked against the target's hashes, and a damaged record counts as absent.
+type importBase struct {
+	segments     *segment.Set
+	state        indexlog.State
+	checksLeaves bool
+}
+
+// chunkDifference divides the entries of a chunk between the base and a request.
+type chunkDifference struct {
+	plan *transfer.Plan
+	// keptPartitions has, for each subtree of plan, the partitions that form it, or nil.
+	keptPartitions [][]*indexlog.Partition
+	// keptLeaves has, in key order, the leaves of the other subtrees that request omits.
+	keptLeaves []indexlog.Leaf
+	request    transfer.Request
+}
+
+// newChunkDifference returns the difference from an empty base.
+func newChunkDifference(plan *transfer.Plan) *chunkDifference {
+	whole := transfer.IDRange{FirstID: plan.Subtrees[0].ID, LastID: plan.Subtrees[len(plan.Subtrees)-1].ID}
+	return &chunkDifference{
+		plan: plan, keptPartitions: make([][]*indexlog.Partition, len(plan.Subtrees)),
+		request: transfer.Request{TreeName: plan.TreeName, Ranges: []transfer.IDRange{whole}},
+	}
+}
+
+// findOverlapping returns those of the disjoint and sorted items that contain the subtree with id, or that it contains.
+func findOverlapping[T any](items []T, id []byte, getID func(*T) []byte) []T {
+	items = items[sort.Search(len(items), func(index int) bool { return record.CompareIDs(getID(&items[index]), id) >= 0 }):]
+	return items[:sort.Search(len(items), func(index int) bool { return record.CompareIDs(getID(&items[index]), id) > 0 })]
+}
+
+func getPartitionID(partition **indexlog.Partition) []byte { return (*partition).ID }
+func getLeafID(saved *indexlog.Leaf) []byte                { return saved.ID }
+
+// listPartitions returns the partitions of a tree. A single entry has the same hash in a tree of another kind, but not the same sum.
+func (b *importBase) listPartitions(treeName string, kind trie.Kind) []*indexlog.Partition {
+	if tree := b.state.FindTree(treeName); tree.Kind == kind {
+		return tree.Partitions
+	}
+	return nil
+}
+
+func (b *importBase) findPartitions(plan *transfer.Plan, id []byte) []*indexlog.Partition {
+	return findOverlapping(b.listPartitions(plan.TreeName, plan.Kind), id, getPartitionID)
+}
+
+// fillGaps returns the partitions of stored, with those of b that overlap none of them.
+func (b *importBase) fillGaps(stored indexlog.Tree) []*indexlog.Partition {
+	partitions := slices.Clone(stored.Partitions)
+	for _, old := range b.listPartitions(stored.Name, stored.Kind) {
+		if len(findOverlapping(stored.Partitions, old.ID, getPartitionID)) == 0 {
+			partitions = append(partitions, old)
+		}
+	}
+	slices.SortFunc(partitions, func(a, b *indexlog.Partition) int { return bytes.Compare(a.ID, b.ID) })
+	return partitions
+}
+
+// narrowDifference removes from the request of d what b has: whole partitions, then the leaves that are in the listing
+// of source, then single entries.
+func (b *importBase) narrowDifference(d *chunkDifference, source ChunkSource) error {
+	plan := d.plan
+	// leaves has the leaves of b in each subtree that is not kept, and differing the subtrees that those do not form.
+	leaves := make([][]indexlog.Leaf, len(plan.Subtrees))
+	var differing []int
+	leafCount := 0
+	d.request.Ranges = nil
+	for index, subtree := range plan.Subtrees {
+		partitions := b.findPartitions(plan, subtree.ID)
+		tree := indexlog.Tree{Partitions: partitions}
+		if !b.checksLeaves && len(partitions) > 0 && transfer.CombineDigests(plan.Kind, tree.ListSubtrees()).Hash == subtree.Hash {
+			d.keptPartitions[index] = partitions
+			continue
+		}
+		var err error
+		if leaves[index], err = b.readLeaves(plan.Kind, partitions, subtree.ID, maxBaseLeafCount-leafCount); err != nil {
+			return err
+		}
+		if len(leaves[index]) > 0 && combineLeaves(plan.Kind, leaves[index]).Hash == subtree.Hash {
+			d.keptLeaves = append(d.keptLeaves, leaves[index]...)
+			continue
+		}
+		leafCount += len(leaves[index])
+		differing = append(differing, index)
+		d.request.Ranges = append(d.request.Ranges, transfer.IDRange{FirstID: subtree.ID, LastID: subtree.ID})
+	}
+	if leafCount == 0 {
+		return nil
+	}
+	listing, err := source.FetchListing(d.request.Encode())
+	if err != nil {
+		return err
+	}
+	listed, err := transfer.ReadListing(listing)
+	if err != nil {
+		return fmt.Errorf("%w: listing of tree %q: %w", engine.ErrInvalidChunk, plan.TreeName, err)
+	}
+	d.request.Ranges = nil
+	var stale []indexlog.Leaf
+	for _, index := range differing {
+		stale = d.compareLeaves(stale, plan.Subtrees[index].ID, listed, leaves[index])
+	}
+	slices.SortFunc(d.keptLeaves, func(a, b indexlog.Leaf) int { return bytes.Compare(a.ID, b.ID) })
+	d.request.KnownEntries, err = b.readEntries(plan.Kind, stale)
+	return err
+}
+
+// compareLeaves keeps or requests each listed leaf of the subtree with subtreeID, in which the base has own. It appends to
+// stale those of own that overlap a requested one.
+func (d *chunkDifference) compareLeaves(stale []indexlog.Leaf, subtreeID []byte, listed []transfer.ListedLeaf, own []indexlog.Leaf) []indexlog.Leaf {
+	extendsRange := false
+	for _, next := range findOverlapping(listed, subtreeID, func(next *transfer.ListedLeaf) []byte { return next.ID }) {
+		// The source may have larger leaves than the author of the manifest.
+		exceedsSubtree := record.GetIDLabel(next.ID).Bits < record.GetIDLabel(subtreeID).Bits
+		if exceedsSubtree {
+			next.ID = subtreeID
+		}
+		overlapping := findOverlapping(own, next.ID, getLeafID)
+		if !exceedsSubtree && len(overlapping) > 0 && next.HasHash(combineLeaves(d.plan.Kind, overlapping).Hash) {
+			d.keptLeaves = append(d.keptLeaves, overlapping...)
+			extendsRange = false
+			continue
+		}
+		if len(overlapping) > 0 && (len(stale) == 0 || !bytes.Equal(stale[len(stale)-1].ID, overlapping[0].ID)) {
+			stale = append(stale, overlapping...)
+		}
+		if !extendsRange {
+			d.request.Ranges = append(d.request.Ranges, transfer.IDRange{FirstID: next.ID})
+		}
+		d.request.Ranges[len(d.request.Ranges)-1].LastID = next.ID
+		extendsRange = true
+	}
+	return stale
+}
+
+// readLeaves returns those leaves of partitions that overlap the subtree with id. It reads no partition after maxCount leaves.
+func (b *importBase) readLeaves(kind trie.Kind, partitions []*indexlog.Partition, id []byte, maxCount int) (leaves []indexlog.Leaf, err error) {
+	reader, decoder := takeLeafReader(), partitionDecoders.Get().(*indexlog.Decoder)
+	defer reader.release()
+	defer partitionDecoders.Put(decoder)
+	var arena engine.Arena
+	for index := 0; index < len(partitions) && len(leaves) < maxCount; index++ {
+		var decoded []indexlog.Leaf
+		contents, err := reader.records.Read(b.segments, partitions[index].Records)
+		if err == nil {
+			decoded, err = decoder.DecodeLeaves(partitions[index], contents)
+		}
+		if err != nil && !errors.Is(err, engine.ErrCorrupt) {
+			return nil, err
+		}
+		for _, next := range findOverlapping(decoded, id, getLeafID) {
+			next.ID, next.Delta = arena.Copy(next.ID), arena.Copy(next.Delta)
+			leaves = append(leaves, next)
+		}
+	}
+	if !b.checksLeaves {
+		return leaves, nil
+	}
+	var intact []indexlog.Leaf
+	err = b.visitIntact(kind, leaves, (*leaf.Decoder).DecodeEntries, func(saved *indexlog.Leaf, _ []trie.Leaf) { intact = append(intact, *saved) })
+	return intact, err
+}
+
+// readEntries returns the entries of the first of leaves, as many as a request takes.
+func (b *importBase) readEntries(kind trie.Kind, leaves []indexlog.Leaf) (known []trie.Leaf, err error) {
+	var entryCount, byteCount uint64
+	for index := range leaves {
+		if entryCount+leaves[index].Count > transfer.MaxKnownEntryCount || byteCount+leaves[index].ByteCount > maxKnownEntryBytes {
+			leaves = leaves[:index]
+			break
+		}
+		entryCount += leaves[index].Count
+		byteCount += leaves[index].ByteCount
+	}
+	known, arena := make([]trie.Leaf, 0, entryCount), engine.NewArena(int(byteCount))
+	err = b.visitIntact(kind, leaves, (*leaf.Decoder).ReadEntries, func(_ *indexlog.Leaf, entries []trie.Leaf) {
+		for _, entry := range entries {
+			known = append(known, trie.Leaf{Key: arena.Copy(entry.Key), Value: arena.Copy(entry.Value)})
+		}
+	})
+	return known, err
+}
+
+// visitIntact calls visit with the entries of each of leaves whose record has no damage.
+func (b *importBase) visitIntact(kind trie.Kind, leaves []indexlog.Leaf, decode entryDecoder, visit func(*indexlog.Leaf, []trie.Leaf)) error {
+	reader, decoder := takeLeafReader(), leafDecoders.Get().(*leaf.Decoder)
+	defer reader.release()
+	defer leafDecoders.Put(decoder)
+	for batch := range slices.Chunk(leaves, segment.MaxBatchLength) {
+		reader.locations = reader.locations[:0]
+		for index := range batch {
+			reader.locations = append(reader.locations, batch[index].Location)
+		}
+		contents, err := reader.records.Read(b.segments, reader.locations)
+		if errors.Is(err, engine.ErrCorrupt) {
+			err = nil
+			for index := 0; len(batch) > 1 && index < len(batch) && err == nil; index++ {
+				err = b.visitIntact(kind, batch[index:][:1], decode, visit)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		var allocator node.HeapAllocator
+		for index, content := range contents {
+			if entries, err := decode(decoder, batch[index].NewStub(&allocator), content, kind); err == nil {
+				visit(&batch[index], entries)
+			}
+		}
+	}
+	return nil
+}
