@@ -1,7 +1,9 @@
 package proofjoin
 
 import (
-	"crypto/ed25519"
+	"context"
+	"crypto"
+	"errors"
 	"fmt"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
@@ -12,7 +14,7 @@ import (
 // ed25519.PrivateKey, and the methods PublicKey, Marshal and Save.
 type Key = manifest.Key
 
-// PublicKey is an Ed25519 public key. Its text form is hexadecimal.
+// PublicKey is an Ed25519 public key, or the hash of a P-256 key. Its text form is hexadecimal.
 type PublicKey = write.PublicKey
 
 // Account maps an owner to its keys and rights. It has the fields Owner, Keys, RecoveryKey, Roles,
@@ -28,13 +30,42 @@ func LoadKey(path string) (*Key, error) { return manifest.LoadKey(path) }
 // ParseKey is the inverse of Key.Marshal, for an app that keeps the key in a keychain.
 func ParseKey(data []byte) (*Key, error) { return manifest.ParseKey(data) }
 
-func validateKey(key *Key) error {
-	if key == nil || len(key.PrivateKey) != ed25519.PrivateKeySize {
-		return fmt.Errorf("%w: the key is nil or its PrivateKey does not have %d bytes", ErrInvalidRequest, ed25519.PrivateKeySize)
+// NewSignerKey returns a key for account whose private half stays in signer, such as secure hardware or a key service.
+// signer has an Ed25519 or a P-256 key, and gets the whole message if it is a crypto.MessageSigner.
+//
+// A session calls signer for one write at a time, and holds its lock meanwhile, so signer must not call that session. If it
+// fails, or returns an invalid signature, the write fails with ErrSignerFailed and nothing is sent.
+func NewSignerKey(account string, signer crypto.Signer) (*Key, error) {
+	if signer == nil {
+		return nil, fmt.Errorf("%w: signer is nil", ErrInvalidRequest)
 	}
-	// Its signature would be invalid, for which a replica refuses the other writes of the request too.
-	if !key.PrivateKey.Equal(ed25519.NewKeyFromSeed(key.PrivateKey.Seed())) {
-		return fmt.Errorf("%w: the second half of the PrivateKey of account %q is not the public key of its first half", ErrInvalidRequest, key.Account)
+	key, err := manifest.NewSignerKey(account, signer)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	return key, nil
+}
+
+// ErrSignerFailed means that the signer of a key from NewSignerKey returned an error, which is also wrapped, or an invalid signature.
+var ErrSignerFailed = write.ErrSignerFailed
+
+func validateKey(key *Key) error {
+	if err := manifest.ValidateKey(key); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	return nil
+}
+
+// signWithKey fails if ctx ends meanwhile, because a signer can wait for the user.
+func (c *Client) signWithKey(ctx context.Context, key *Key, unsigned *write.Write) (*write.Signed, error) {
+	signed, err := manifest.SignWrite(key, unsigned, c.trust.ClusterID[:])
+	switch {
+	case errors.Is(err, ErrSignerFailed):
+		return nil, err
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	case ctx.Err() != nil:
+		return nil, fmt.Errorf("%w: the call ended before the write was signed (%w)", ErrUnavailable, ctx.Err())
+	}
+	return signed, nil
 }

@@ -48,9 +48,9 @@ func (s *Session) SubmitSequence(ctx context.Context, key *Key, writes ...[]writ
 	for index, operations := range writes {
 		unsigned := write.Write{Account: key.Account, Expiry: expiry, Operations: operations}
 		_, _ = rand.Read(unsigned.ID[:]) // It never returns an error.
-		signed, err := write.Sign(&unsigned, s.client.trust.ClusterID[:], key.PrivateKey)
+		signed, err := s.client.signWithKey(ctx, key, &unsigned)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+			return nil, err
 		}
 		pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
 		pending.submission = &submission{write: pending, done: make(chan struct{})}

@@ -127,7 +127,7 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 		if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("%w (%w)", ErrUnavailable, err)
 		}
-		pending, blocker, err := s.signWrite(&unsigned, key, targets)
+		pending, blocker, err := s.signWrite(ctx, &unsigned, key, targets)
 		if blocker == nil {
 			return pending, err
 		}
@@ -155,7 +155,7 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 }
 
 // signWrite enqueues the write, or returns the earlier write that it has to wait for.
-func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
+func (s *Session) signWrite(ctx context.Context, unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := cmp.Or(s.syncSharedLocked(), s.client.trust.CheckConflict()); err != nil {
@@ -167,9 +167,9 @@ func (s *Session) signWrite(unsigned *write.Write, key *Key, targets []uint64) (
 	if unsigned.Supersedes, blocker = s.unresolved.findPredecessors(key.Account, targets, certifiedTimestamp); blocker != nil {
 		return nil, blocker, nil
 	}
-	signed, err := write.Sign(unsigned, s.client.trust.ClusterID[:], key.PrivateKey)
+	signed, err := s.client.signWithKey(ctx, key, unsigned)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		return nil, nil, err
 	}
 	pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
 	s.unresolved.add(pending.id, &writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})

@@ -141,7 +141,11 @@ func (q *signatureQueue) verifyRequests(requests []*signatureRequest) {
 		writes = append(writes, request.writes[request.validCount:][:request.roundCount]...)
 	}
 	isValid := make([]bool, len(writes))
-	batchCount := min(q.workerCount, (len(writes)+workerBatchSize-1)/workerBatchSize)
+	weight := 0
+	for _, signed := range writes {
+		weight += write.GetSignatureWeight(signed.Bytes)
+	}
+	batchCount := min(q.workerCount, (weight+workerBatchSize-1)/workerBatchSize)
 	var workers sync.WaitGroup
 	for batch := range batchCount {
 		start, end := batch*len(writes)/batchCount, (batch+1)*len(writes)/batchCount

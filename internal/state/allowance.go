@@ -32,7 +32,7 @@ func AssignAllowances(s *schema.Schema, writes [][]byte) []work.Units {
 func assignAllowance(s *schema.Schema, data []byte) work.Units {
 	ticks := 0
 	supersededCount := write.VisitOperations(data, func(operation write.Operation) { ticks += estimateOperation(s, &operation) })
-	return min(toUnits(ticks+getFixedTicks(len(data), supersededCount)), work.MaxAllowance)
+	return min(toUnits(ticks+getFixedTicks(data, supersededCount)), work.MaxAllowance)
 }
 
 // estimateOperation and the functions below return ticks.

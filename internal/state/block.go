@@ -169,18 +169,22 @@ func VerifyWrites(writes [][]byte, verifier *write.Verifier) []*write.Signed {
 }
 
 // VerifyPrivilegedWrites is VerifyWrites, except that it assumes a valid signature on each write that changes
-// only ordinary documents. A forged write can then give a wrong root, but no key, role, schema or member.
+// only ordinary documents and positions. A forged write can then give a wrong root, but no key, role, schema or member.
 func VerifyPrivilegedWrites(writes [][]byte, verifier *write.Verifier) []*write.Signed {
 	return verifySelected(writes, verifier, func(signed *write.Signed) bool {
 		return slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool {
-			return !operation.Kind.IsDocumentOperation() || operation.Collection == schema.AccountsName
+			return !operation.Kind.IsDocumentOperation() && operation.Kind != write.SetPosition || operation.Collection == schema.AccountsName
 		})
 	})
 }
 
 func verifySelected(writes [][]byte, verifier *write.Verifier, isSelected func(*write.Signed) bool) []*write.Signed {
 	verified := make([]*write.Signed, len(writes))
-	batchCount := (len(writes) + signatureBatchSize - 1) / signatureBatchSize
+	weight := 0
+	for _, data := range writes {
+		weight += write.GetSignatureWeight(data)
+	}
+	batchCount := (weight + signatureBatchSize - 1) / signatureBatchSize
 	// While all processors are busy, the Go scheduler polls the network only every 10 ms, which each read would notice.
 	workerCount := min(batchCount, max(1, runtime.GOMAXPROCS(0)*3/4))
 	var workers sync.WaitGroup

@@ -98,7 +98,7 @@ func (b *budget) getNextAllowance(position int, account string) work.Units {
 func (e *execution) startWrite(position int, signed *write.Signed) {
 	m, ticks := &e.meter, writeTicks
 	if m.payer = payer(position - e.start); signed != nil {
-		ticks = getFixedTicks(len(signed.Bytes), len(signed.Supersedes))
+		ticks = getFixedTicks(signed.Bytes, len(signed.Supersedes))
 	}
 	if e.budget.isEnforcedFor(e.group) {
 		allowedTicks := toTicks(e.budget.allowances[position])
@@ -108,8 +108,12 @@ func (e *execution) startWrite(position int, signed *write.Signed) {
 	e.addTicks(ticks)
 }
 
-func getFixedTicks(byteCount, supersededCount int) int {
-	return writeTicks + byteCount*writeByteTicks + supersededCount*(readTicks+entryTicks)
+func getFixedTicks(data []byte, supersededCount int) int {
+	ticks := writeTicks + len(data)*writeByteTicks + supersededCount*(readTicks+entryTicks)
+	if write.IsP256(data) {
+		ticks += p256Ticks
+	}
+	return ticks
 }
 
 // finishOperations settles the operations of the current write. If it is deferred, doneCount of them have run.
@@ -123,7 +127,7 @@ func (e *execution) finishOperations(signed *write.Signed, doneCount int, isDefe
 	e.budget.spareTicks = max(e.budget.spareTicks-excessTicks, 0)
 	if isDeferred {
 		// The other operations probably cost as much as these, and the entries of all are still unknown.
-		fixedTicks := min(getFixedTicks(len(signed.Bytes), len(signed.Supersedes)), measuredTicks)
+		fixedTicks := min(getFixedTicks(signed.Bytes, len(signed.Supersedes)), measuredTicks)
 		e.budget.raiseAllowance(position, signed.Account, completeGrowth*(fixedTicks+(measuredTicks-fixedTicks)/doneCount*len(signed.Operations)))
 		m.chargePayer(m.payer, -excessTicks) // The write stopped before most of that, and must not take it from the others.
 	}

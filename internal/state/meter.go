@@ -17,6 +17,8 @@ const (
 	// writeTicks covers the signature, the account and the result. Each byte of a write is also hashed and logged.
 	writeTicks, writeByteTicks = 14 * ticksPerUnit, 4
 	operationTicks             = 1 * ticksPerUnit
+	// p256Ticks is added for a P-256 signature, which no batch can check.
+	p256Ticks = 128 * ticksPerUnit
 	// readTicks is the price of a lookup or of the start of a scan, and scannedKeyTicks that of each key of a scan.
 	readTicks, scannedKeyTicks = 1 * ticksPerUnit, ticksPerUnit / 16
 	// entryTicks is the price of a changed leaf of any tree.

@@ -17,10 +17,10 @@ func (e *execution) applyOperation(author *author, operation *write.Operation) *
 		return rejectf(write.PermissionDenied, "a recovery key cannot sign %v", kind)
 	case kind.IsDocumentOperation():
 		return e.applyDocumentOperation(author, operation)
-	case !author.hasRole():
-		return rejectf(write.PermissionDenied, "%v needs the role %q", kind, write.RoleAdmin)
 	case kind == write.SetPosition:
 		return e.setPosition(author, operation)
+	case !author.hasRole():
+		return rejectf(write.PermissionDenied, "%v needs the role %q", kind, write.RoleAdmin)
 	case kind == write.SetSchema:
 		return e.changeSchema(operation)
 	}

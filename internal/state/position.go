@@ -29,6 +29,13 @@ func (e *execution) loadPositions(owner string) accountPositions {
 	return positions
 }
 
+// prefetchPositions loads, in one batch, the start of what loadPositions will scan. An account has one position for each outbox.
+func (e *execution) prefetchPositions(ranges []trie.Range) {
+	if len(ranges) > 0 {
+		e.recordError(e.snapshot.Tree(write.PositionsTree).PrefetchScans(ranges, false, write.MaxKeyCount))
+	}
+}
+
 func (p accountPositions) setValue(name string, value []byte) {
 	if len(value) == 0 {
 		delete(p, name)

@@ -56,11 +56,9 @@ func TestPositionChangesAtomicallyWithItsWrite(t *testing.T) {
 	f.checkRoot()
 }
 
-func TestPositionsBelongToOneAdminUntilItsDeletion(t *testing.T) {
+func TestPositionsBelongToOneAccountUntilItsDeletion(t *testing.T) {
 	f := newDefaultFixture(t)
-	f.expectStatus(write.PermissionDenied, "ann", newSetPosition("p", "", "ann"))
-	f.expectStatus(write.Applied, "admin", newSetPosition("p", "", "admin"),
-		write.Operation{Kind: write.SetRoles, Account: &write.Account{Owner: "ann", Roles: []string{write.RoleAdmin}}})
+	f.expectStatus(write.Applied, "admin", newSetPosition("p", "", "admin"))
 	f.expectStatus(write.Applied, "ann", newSetPosition("p", "", "ann"), newSetPosition("q", "", "ann"))
 	f.expectPositions("ann", map[string]string{"p": "ann", "q": "ann"})
 	f.expectPositions("an", nil)

@@ -12,6 +12,9 @@ func (e *execution) hasUnknownOperation(signed *write.Signed) bool {
 	if e.rules < RulesVersion3 && signed.GetVersion() != write.Version {
 		return true
 	}
+	if e.rules < RulesVersion4 && signed.P256Key != nil {
+		return true
+	}
 	if e.rules < RulesVersion4 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind == write.SetPosition }) {
 		return true
 	}

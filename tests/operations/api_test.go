@@ -64,7 +64,7 @@ func TestBadRequestsGetTypedRefusals(t *testing.T) {
 		"dropped height":            {api.QueryPath, encodeSelector(api.RootSelector{Height: 1}), api.NotRetained},
 		"malformed write":           {api.WritePath, encodeWrite([]byte{write.Version, 0xff}), api.BadRequest},
 		"empty write":               {api.WritePath, encodeWrite(nil), api.BadRequest},
-		"unknown write version":     {api.WritePath, encodeWrite([]byte{write.LayoutVersion + 1}), api.UpgradeRequired},
+		"unknown write version":     {api.WritePath, encodeWrite([]byte{write.P256Version + 1}), api.UpgradeRequired},
 		"write without a layout":    {api.WritePath, encodeWrite(withoutLayout.Bytes), api.UpgradeRequired},
 		"write for another cluster": {api.WritePath, encodeWrite(foreign.Bytes), api.BadRequest},
 		"malformed submission":      {api.SubmitPath, encodeWrite([]byte{write.Version, 0xff}), api.BadRequest},

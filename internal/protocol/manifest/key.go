@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/hex"
@@ -12,8 +13,10 @@ import (
 
 // Key is a signing key and the account for which it signs.
 type Key struct {
-	Account    string
+	Account string
+	// PrivateKey is nil in a key from NewSignerKey, which has signer instead.
 	PrivateKey ed25519.PrivateKey
+	signer     *write.Signer
 }
 
 type keyFile struct {
@@ -21,14 +24,46 @@ type keyFile struct {
 	Account string `json:"account"`
 	// PublicKey is there for a person to copy. It must match Seed.
 	PublicKey write.PublicKey `json:"public_key"`
-	Seed      string          `json:"seed"`
+	Seed      string          `json:"seed,omitempty"`
 }
 
 // GenerateKey returns a new random key for account.
 func GenerateKey(account string) *Key {
 	seed := make([]byte, ed25519.SeedSize)
 	_, _ = rand.Read(seed) // It never returns an error.
-	return &Key{account, ed25519.NewKeyFromSeed(seed)}
+	return &Key{Account: account, PrivateKey: ed25519.NewKeyFromSeed(seed)}
+}
+
+// NewSignerKey returns a key for account that calls backend for each signature.
+func NewSignerKey(account string, backend crypto.Signer) (*Key, error) {
+	signer, err := write.NewSigner(backend)
+	if err != nil {
+		return nil, err
+	}
+	return &Key{Account: account, signer: signer}, nil
+}
+
+// ValidateKey fails unless key, which may be nil, makes valid signatures.
+func ValidateKey(key *Key) error {
+	if key != nil && key.signer != nil {
+		return nil
+	}
+	if key == nil || len(key.PrivateKey) != ed25519.PrivateKeySize {
+		return fmt.Errorf("the key is nil or its PrivateKey does not have %d bytes", ed25519.PrivateKeySize)
+	}
+	// Its signature would be invalid, for which a replica refuses the other writes of the request too.
+	if !key.PrivateKey.Equal(ed25519.NewKeyFromSeed(key.PrivateKey.Seed())) {
+		return fmt.Errorf("the second half of the PrivateKey of account %q is not the public key of its first half", key.Account)
+	}
+	return nil
+}
+
+// SignWrite is write.Sign for either kind of key.
+func SignWrite(key *Key, unsigned *write.Write, clusterID []byte) (*write.Signed, error) {
+	if key.signer != nil {
+		return key.signer.Sign(unsigned, clusterID)
+	}
+	return write.Sign(unsigned, clusterID, key.PrivateKey)
 }
 
 // ParseKey decodes a key file.
@@ -44,7 +79,7 @@ func ParseKey(data []byte) (*Key, error) {
 	if err != nil || len(seed) != ed25519.SeedSize {
 		return nil, fmt.Errorf(`"seed" is not %d hexadecimal digits`, 2*ed25519.SeedSize)
 	}
-	key := &Key{file.Account, ed25519.NewKeyFromSeed(seed)}
+	key := &Key{Account: file.Account, PrivateKey: ed25519.NewKeyFromSeed(seed)}
 	if key.PublicKey() != file.PublicKey {
 		return nil, fmt.Errorf(`"public_key" is %s, but "seed" gives %s`, file.PublicKey, key.PublicKey())
 	}
@@ -55,12 +90,26 @@ func ParseKey(data []byte) (*Key, error) {
 func LoadKey(path string) (*Key, error) { return loadFile(path, ParseKey) }
 
 // PublicKey returns the key that the account must list.
-func (k *Key) PublicKey() write.PublicKey { return write.GetPublicKey(k.PrivateKey) }
+func (k *Key) PublicKey() write.PublicKey {
+	if k.signer != nil {
+		return k.signer.PublicKey
+	}
+	return write.GetPublicKey(k.PrivateKey)
+}
 
-// Marshal returns the content of the key file, which is secret.
+// Marshal returns the content of the key file, which is secret. That of a key from NewSignerKey has no seed, so ParseKey refuses it.
 func (k *Key) Marshal() []byte {
-	return encodeFile(keyFile{Version, k.Account, k.PublicKey(), hex.EncodeToString(k.PrivateKey.Seed())})
+	file := keyFile{Version: Version, Account: k.Account, PublicKey: k.PublicKey()}
+	if k.signer == nil {
+		file.Seed = hex.EncodeToString(k.PrivateKey.Seed())
+	}
+	return encodeFile(file)
 }
 
 // Save writes a new file that only its owner can read, and fails if path exists.
-func (k *Key) Save(path string) error { return createFile(path, k.Marshal(), 0o600) }
+func (k *Key) Save(path string) error {
+	if k.signer != nil {
+		return fmt.Errorf("the key of account %q has a signer, expected a private key to save", k.Account)
+	}
+	return createFile(path, k.Marshal(), 0o600)
+}

@@ -91,7 +91,7 @@ func needsLayoutVersion(operation Operation) bool {
 	return operation.Kind.IsDocumentOperation() && len(operation.Layout) > 0 || operation.Kind == SetSchema && operation.CanRemovePrivateKeys
 }
 
-// GetVersion returns the first byte of the encoding of w.
+// GetVersion returns the first byte of the encoding of w for an Ed25519 key.
 func (w *Write) GetVersion() byte {
 	if slices.ContainsFunc(w.Operations, needsLayoutVersion) {
 		return LayoutVersion

@@ -18,10 +18,12 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
-// The first byte of a signed write is LayoutVersion if an operation has a Layout or CanRemovePrivateKeys, and otherwise Version.
+// The first byte of a write with an Ed25519 key is LayoutVersion if an operation has a Layout or CanRemovePrivateKeys, and
+// otherwise Version. P256Version is LayoutVersion with a P256Key before the operations, which need have no layout.
 const (
 	Version       = 1
 	LayoutVersion = 2
+	P256Version   = 3
 )
 
 // Limits of a write.
@@ -62,6 +64,8 @@ type Reference struct {
 type Signed struct {
 	Write
 	PublicKey PublicKey
+	// P256Key is nil unless the write has P256Version. PublicKey is then its hash.
+	P256Key *P256Key
 	// ContentHash is the SHA-256 of Bytes without the signature.
 	ContentHash [sha256.Size]byte
 	// Bytes is the wire form.
@@ -75,28 +79,39 @@ func Sign(unsigned *Write, clusterID []byte, privateKey ed25519.PrivateKey) (*Si
 	if len(privateKey) != ed25519.PrivateKeySize {
 		return nil, fmt.Errorf("private key has %d bytes, expected %d", len(privateKey), ed25519.PrivateKeySize)
 	}
-	version := unsigned.GetVersion()
-	data := codec.AppendPrefixed(append(make([]byte, 0, 256), version), unsigned.Account)
-	data = append(append(data, privateKey[ed25519.SeedSize:]...), unsigned.ID[:]...)
-	data = binary.BigEndian.AppendUint64(data, uint64(unsigned.Expiry))
-	data = binary.AppendUvarint(data, uint64(len(unsigned.Supersedes)))
-	for _, reference := range unsigned.Supersedes {
-		data = append(binary.BigEndian.AppendUint64(data, uint64(reference.Expiry)), reference.ContentHash[:]...)
-	}
-	data = binary.AppendUvarint(data, uint64(len(unsigned.Operations)))
-	for index := range unsigned.Operations {
-		data = appendOperation(data, &unsigned.Operations[index])
-		if operation := &unsigned.Operations[index]; version == LayoutVersion && operation.Kind.IsDocumentOperation() {
-			data = codec.AppendPrefixed(data, []byte(operation.Layout))
-		}
-	}
-	// Parsing applies the limits, so that they have one implementation.
-	signed, err := Parse(append(data, make([]byte, ed25519.SignatureSize)...))
+	signed, err := encodeUnsigned(unsigned, GetPublicKey(privateKey), nil)
 	if err != nil {
 		return nil, err
 	}
 	copy(signed.GetSignature(), voi.Sign(voi.PrivateKey(privateKey), signed.AppendMessage(nil, clusterID)))
 	return signed, nil
+}
+
+// encodeUnsigned returns the write with a signature of zeros. p256Key is nil for an Ed25519 key.
+func encodeUnsigned(unsigned *Write, publicKey PublicKey, p256Key *P256Key) (*Signed, error) {
+	version := unsigned.GetVersion()
+	if p256Key != nil {
+		version = P256Version
+	}
+	data := codec.AppendPrefixed(append(make([]byte, 0, 256), version), unsigned.Account)
+	data = append(append(data, publicKey[:]...), unsigned.ID[:]...)
+	data = binary.BigEndian.AppendUint64(data, uint64(unsigned.Expiry))
+	data = binary.AppendUvarint(data, uint64(len(unsigned.Supersedes)))
+	for _, reference := range unsigned.Supersedes {
+		data = append(binary.BigEndian.AppendUint64(data, uint64(reference.Expiry)), reference.ContentHash[:]...)
+	}
+	if p256Key != nil {
+		data = append(data, p256Key[:]...)
+	}
+	data = binary.AppendUvarint(data, uint64(len(unsigned.Operations)))
+	for index := range unsigned.Operations {
+		data = appendOperation(data, &unsigned.Operations[index])
+		if operation := &unsigned.Operations[index]; version != Version && operation.Kind.IsDocumentOperation() {
+			data = codec.AppendPrefixed(data, []byte(operation.Layout))
+		}
+	}
+	// Parsing applies the limits, so that they have one implementation.
+	return Parse(append(data, make([]byte, ed25519.SignatureSize)...))
 }
 
 // Parse decodes a signed write without verifying its signature. The result aliases data.
@@ -145,10 +160,10 @@ func VisitOperations(data []byte, visit func(Operation)) (supersededCount int) {
 // readHeader reads what precedes the operations in data into s, which a caller that drops it can keep on its stack.
 func (s *Signed) readHeader(reader *codec.Reader, data []byte) {
 	maxBytes := MaxBytes
-	if version := reader.ReadUint8(); version == LayoutVersion {
+	if version := reader.ReadUint8(); version == LayoutVersion || version == P256Version {
 		maxBytes = MaxBytesWithLayouts
 	} else if version != Version {
-		reader.Failf("version is %d, expected %d or %d", version, Version, LayoutVersion)
+		reader.Failf("version is %d, expected %d to %d", version, Version, P256Version)
 	}
 	if len(data) > maxBytes {
 		reader.Failf("it has %d bytes, expected at most %d", len(data), maxBytes)
@@ -163,11 +178,17 @@ func (s *Signed) readHeader(reader *codec.Reader, data []byte) {
 		reader.ReadInto(reference.ContentHash[:])
 		s.Supersedes = append(s.Supersedes, reference)
 	}
+	if IsP256(data) {
+		s.P256Key = new(P256Key)
+		if reader.ReadInto(s.P256Key[:]); s.P256Key.GetPublicKey() != s.PublicKey {
+			reader.Failf("public key is %s, expected the hash of the P-256 key", s.PublicKey)
+		}
+	}
 }
 
 // readOperations reads what follows the header in data.
 func readOperations(reader *codec.Reader, data []byte, visit func(Operation)) {
-	isLayoutVersion, isVersionNeeded := len(data) > 0 && data[0] == LayoutVersion, false
+	isLayoutVersion, isVersionNeeded := len(data) > 0 && data[0] != Version, IsP256(data)
 	operationCount := reader.ReadCount("number of operations", MaxOperationCount)
 	if operationCount == 0 {
 		reader.Failf("number of operations is 0, expected at least 1")

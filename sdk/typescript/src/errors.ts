@@ -8,6 +8,7 @@ export type ErrorCode =
   | "unavailable"
   | "not_retained"
   | "not_unique"
+  | "signer_failed"
   | "upgrade_required"
   | "write_rejected"
   | "unknown_outcome";

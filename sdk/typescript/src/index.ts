@@ -31,3 +31,4 @@ export { formatJson, type JsonText, parseJson } from "./verifier/json_text.js";
 export type { Int } from "./verifier/value.js";
 export { formatKey, generateId, generateKey, type Key, parseKey } from "./write/key.js";
 export type { Operation, WriteCondition } from "./write/operation.js";
+export { type Signer, SignerKey } from "./write/signer.js";

@@ -24,6 +24,7 @@ import {
   parent,
   parseKey,
   type Row,
+  SignerKey,
   UnknownOutcomeError,
   withRevision,
 } from "../src/index.js";
@@ -1166,4 +1167,21 @@ test("a schema change builds an index, reports duplicates and hides a dropped fi
   assert.equal(await openClient({ expectedSchema }).restoreSession(adminSession.save()).fetchSchema(), expectedSchema);
   await adminSession.write(admin, [{ kind: "takedown", collection: "cards", fields: { id: 2 } }]);
   await assert.rejects(adminSession.waitForSchemaChange(), { code: "not_unique", message: /one has since been removed$/ });
+});
+
+test("non-extractable WebCrypto keys sign writes, and a signer that never answers times out", async () => {
+  const session = openClient().createSession();
+  for (const algorithm of ["P-256", "Ed25519"] as const) {
+    const parameters = algorithm === "P-256" ? { name: "ECDSA", namedCurve: algorithm, hash: "SHA-256" } : { name: algorithm };
+    const pair = (await crypto.subtle.generateKey(parameters, false, ["sign"])) as CryptoKeyPair;
+    const publicKey = await crypto.subtle.exportKey("raw", pair.publicKey);
+    const owner = `webcrypto-${algorithm.toLowerCase()}`;
+    const key = new SignerKey(owner, { algorithm, publicKey, sign: (message) => crypto.subtle.sign(parameters, pair.privateKey, message) });
+    await adminSession.write(admin, [{ kind: "create_account", owner, keys: [key.publicKey] }]);
+    const silentKey = new SignerKey(owner, { algorithm, publicKey, sign: () => new Promise(() => undefined) });
+    await assert.rejects(session.write(silentKey, [likePost(owner, "p")], { signal: AbortSignal.timeout(300) }), { code: "unavailable" });
+    // Half of the P-256 signatures have an s above n / 2.
+    const receipts = await Promise.all(Array.from({ length: 16 }, (_, index) => session.write(key, [likePost(owner, `p${index}`)])));
+    assert.equal(new Set(receipts.map(({ writeId }) => writeId)).size, 16);
+  }
 });

@@ -15,6 +15,7 @@ import {
 } from "../verifier/catalog.js";
 import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
+import type { SignerKey } from "../write/signer.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
 import { ChangeWaiter } from "./change_waiter.js";
 import { type ChangePage, type ChangeQuery, copyChangeQuery, readChangePage } from "./changes.js";
@@ -142,7 +143,7 @@ export class Session implements Querier {
    * Applies `operations` atomically as the account of `key`, and returns the verified receipt. An error is
    * a `WriteRejectedError`, an `UnknownOutcomeError`, or means that nothing was sent.
    */
-  write(key: Key, operations: readonly Operation[], options: CallOptions = {}): Promise<Receipt> {
+  write(key: Key | SignerKey, operations: readonly Operation[], options: CallOptions = {}): Promise<Receipt> {
     return this.services.connection.runWithDeadline(options, async (deadline) => {
       const signed = await this.writer.sign(key, operations, this.createScope(), deadline);
       return (await deadline.race(this.writer.send(signed))) ?? rejectUnanswered(signed.writeId);
@@ -153,7 +154,7 @@ export class Session implements Querier {
    * Signs a write and records it in the session, without sending it. An app that must know the outcome after a
    * crash stores `save()` before it calls `send`.
    */
-  async prepareWrite(key: Key, operations: readonly Operation[], options: CallOptions = {}): Promise<PreparedWrite> {
+  async prepareWrite(key: Key | SignerKey, operations: readonly Operation[], options: CallOptions = {}): Promise<PreparedWrite> {
     const { connection } = this.services;
     const signed = await connection.runWithDeadline(options, (deadline) => this.writer.sign(key, operations, this.createScope(), deadline));
     return new PreparedWrite(connection, this.writer, signed);
@@ -176,7 +177,7 @@ export class Session implements Querier {
    * Deletes the account `owner` with all its documents, and returns a height at which that is proven done. `key` is its recovery
    * key, its own key if it has no recovery key, or an admin's. The cluster continues after an abort, and a repeated call waits again.
    */
-  async deleteAccount(key: Key, owner: string, { signal }: CallOptions = {}): Promise<number> {
+  async deleteAccount(key: Key | SignerKey, owner: string, { signal }: CallOptions = {}): Promise<number> {
     const isOwnAccount = key.account === owner;
     await this.write(key, [{ kind: "delete_account", owner }], { signal }).catch((error: unknown) => {
       if (!(error instanceof WriteRejectedError && error.reason === "account_deleted" && isOwnAccount)) throw error;

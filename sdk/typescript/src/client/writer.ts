@@ -2,6 +2,7 @@ import { ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "../erro
 import { formatTimestamp } from "../verifier/value.js";
 import { copyKey, type Key } from "../write/key.js";
 import { copyOperation, encodeOperations, hashTarget, type Operation } from "../write/operation.js";
+import type { SignerKey } from "../write/signer.js";
 import { MAX_SUPERSEDED_COUNT, RESULT_RETENTION_MICROSECONDS, type SignedWrite, signWrite, type WriteResult } from "../write/write.js";
 import type { WriteBatcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
@@ -47,8 +48,8 @@ export class SessionWriter {
    * Returns a write that the session has recorded as unresolved, and that nothing has sent yet. It has copied `key` and
    * `operations` when it returns its promise.
    */
-  sign(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
-    const [ownKey, ownOperations] = [copyKey(key), Array.from(operations, copyOperation)];
+  sign(key: Key | SignerKey, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
+    const [ownKey, ownOperations] = ["sign" in key ? key : copyKey(key), Array.from(operations, copyOperation)];
     const previous = this.queue;
     const signing = deadline.race(previous).then(() => this.signNext(ownKey, ownOperations, scope, deadline));
     this.queue = Promise.all([previous, signing.catch(() => undefined)]).then(() => undefined);
@@ -87,7 +88,12 @@ export class SessionWriter {
     return records.filter(({ targets }) => targets.map(Number).includes(schemaTarget)).map(({ writeId }) => writeId);
   }
 
-  private async signNext(key: Key, operations: readonly Operation[], scope: FreshScope, deadline: Deadline): Promise<SignedWrite> {
+  private async signNext(
+    key: Key | SignerKey,
+    operations: readonly Operation[],
+    scope: FreshScope,
+    deadline: Deadline,
+  ): Promise<SignedWrite> {
     const { connection, reader } = this.services;
     const { crypto, trust, limits } = connection;
     // An idle client reads the schema to confirm the time, and must encode by that schema.
@@ -106,9 +112,9 @@ export class SessionWriter {
         continue;
       }
       const expiry = Math.round(now + 1000 * limits.writeLifetimeMs);
-      const signed = await signWrite({ expiry, superseded, operations: encoded }, key, trust.manifest.cluster_id, crypto);
-      // An app's own signature function can be slow.
-      checkUnexpired(deadline);
+      // An app's signer can wait for the user.
+      const signed = await deadline.race(signWrite({ expiry, superseded, operations: encoded }, key, trust.manifest.cluster_id, crypto));
+      if (!signed || deadline.isExpired) throw createUnsignedError();
       const { writeId, contentHash } = signed;
       this.state.unresolved.set(writeId, { writeId, account: key.account, expiry, contentHash, targets });
       if (operations[0]?.kind === "set_schema") this.unsentSchemaWrites.add(writeId);
@@ -120,7 +126,7 @@ export class SessionWriter {
   private async confirmTime(deadline: Deadline): Promise<number> {
     const { connection, reader } = this.services;
     for (;;) {
-      checkUnexpired(deadline);
+      if (deadline.isExpired) throw createUnsignedError();
       const now = connection.time.estimateTime();
       if (now - connection.time.newestTimestamp <= CONFIRMATION_AGE_MICROSECONDS) return now;
       await reader.readSchema({ session: { height: 0 }, maxAgeMs: DEFAULT_MAX_AGE_MS, isForWrite: true }, deadline);
@@ -149,8 +155,8 @@ export class SessionWriter {
   }
 }
 
-function checkUnexpired(deadline: Deadline): void {
-  if (deadline.isExpired) throw new ProofjoinError("unavailable", "the call timed out or was aborted before the write was signed");
+function createUnsignedError(): ProofjoinError {
+  return new ProofjoinError("unavailable", "the call timed out or was aborted before the write was signed");
 }
 
 /** Returns the receipt of an applied write, and throws for every other final result. */

@@ -7,12 +7,14 @@ import type { Header } from "../verifier/certificate.js";
 import type { Proof } from "../verifier/proof.js";
 import { ALL_PARTS, getPart } from "../verifier/tree.js";
 import { decodeHex, type Key } from "./key.js";
+import type { SignerKey } from "./signer.js";
 import { type EncodedOperations, MAX_ACCOUNT_BYTES, writeName } from "./operation.js";
 
 export const MAX_SUPERSEDED_COUNT = 256;
 export const WRITE_ID_BYTES = 40;
-/** By version. Version 2 adds room for 1,000 of the largest layouts. */
-const MAX_WRITE_BYTES = { 1: 1 << 20, 2: (1 << 20) + 25_000 } as const;
+/** By version. Versions 2 and 3 add room for 1,000 of the largest layouts. */
+const MAX_WRITE_BYTES = { 1: 1 << 20, 2: (1 << 20) + 25_000, 3: (1 << 20) + 25_000 } as const;
+const P256_VERSION = 3;
 const SIGNATURE_BYTES = 64;
 export const RESULT_RETENTION_MICROSECONDS = 120_000_000;
 const FIRST_STATUS = 16;
@@ -64,11 +66,13 @@ export interface UnsignedWrite {
 
 export async function signWrite(
   { expiry, superseded, operations }: UnsignedWrite,
-  key: Key,
+  key: Key | SignerKey,
   clusterId: string,
   crypto: CryptoProvider,
 ): Promise<SignedWrite> {
-  const writer = new Writer().writeByte(operations.version);
+  const p256Key = "sign" in key ? key.p256Key : undefined;
+  const version = p256Key === undefined ? operations.version : P256_VERSION;
+  const writer = new Writer().writeByte(version);
   writeName(writer, key.account, MAX_ACCOUNT_BYTES, "account");
   writer
     .writeBytes(decodeHex(key.publicKey, 32, "publicKey"))
@@ -76,10 +80,12 @@ export async function signWrite(
     .writeUint64(expiry);
   writer.writeUvarint(superseded.length);
   for (const reference of superseded) writer.writeUint64(reference.expiry).writeBytes(hexToBytes(reference.contentHash));
+  if (p256Key !== undefined) writer.writeBytes(hexToBytes(p256Key));
   const content = writer.writeBytes(operations.bytes).finish();
-  checkCount(content.length + SIGNATURE_BYTES, MAX_WRITE_BYTES[operations.version], "the byte length of the write");
+  checkCount(content.length + SIGNATURE_BYTES, MAX_WRITE_BYTES[version], "the byte length of the write");
   const contentHash = crypto.sha256(content);
-  const signature = await crypto.signEd25519(concatBytes(encodeUtf8("proofjoin write\0"), contentHash, hexToBytes(clusterId)), key.seed);
+  const message = concatBytes(encodeUtf8("proofjoin write\0"), contentHash, hexToBytes(clusterId));
+  const signature = await ("sign" in key ? key.sign(message) : crypto.signEd25519(message, key.seed));
   const reference = { expiry, contentHash: bytesToHex(contentHash) };
   return { ...reference, writeId: computeWriteId(reference, key.account, crypto.sha256), bytes: concatBytes(content, signature) };
 }
