@@ -152,7 +152,7 @@ func (c *checkpointer) saveNewest() error {
 	if latest != nil && p.store.NeedsCheckpoint() && latest.Header.Height < durableHeight && durableHeight <= p.node.GetStatus().Height {
 		return c.saveLocked(latest)
 	}
-	return p.store.CheckIntact()
+	return nil
 }
 
 func (c *checkpointer) save(root *Root) error {

@@ -12,7 +12,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/state"
-	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 const (
@@ -43,10 +42,7 @@ func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 		if age := time.Since(last.Time); age >= 0 && age < time.Duration(r.settings.PurgeInterval) {
 			continue
 		}
-		switch last, err = p.purgeTrees(ctx, last); {
-		case errors.Is(err, store.ErrCorrupt):
-			return fmt.Errorf("purge: %w", err)
-		case err != nil && ctx.Err() == nil:
+		if last, err = p.purgeTrees(ctx, last); err != nil && ctx.Err() == nil {
 			r.logger.Error("purge failed", "error", err)
 			sleep(ctx, purgeRetryDelay)
 		}

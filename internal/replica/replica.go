@@ -97,7 +97,7 @@ type Replica struct {
 	// executing goroutine and followLog use it in turn.
 	hasTriedSync bool
 	// isStateUnreadable makes the next node try a state sync in place of opening the state. The state stays where it
-	// is, and is opened again if that fails: it may be intact, and the disks of all peers may have failed too.
+	// is, and is opened again if that fails: it may be intact or become repairable, and the disks of all peers may have failed too.
 	isStateUnreadable bool
 
 	// hasDivergedWithoutChecks makes the next pipelines check all signatures. It changes only between two.
@@ -203,6 +203,7 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 			},
 			relay.ChannelCertifier:  r.serveTransition,
 			relay.ChannelMembership: r.rosterFollower.serveProof,
+			relay.ChannelRepair:     r.serveSubtree,
 		},
 	})
 }
@@ -238,7 +239,7 @@ func (r *Replica) Run(ctx context.Context) error {
 			err = errors.Join(err, r.returnToOriginal())
 		case isDiskFull(err) && r.paths.IsOriginalRedundant():
 			err = errors.Join(err, r.deleteOriginal())
-		case errors.Is(err, store.ErrCorrupt) && errors.Is(err, diskread.ErrUnreadable):
+		case errors.Is(err, store.ErrUnrepaired), errors.Is(err, store.ErrCorrupt) && errors.Is(err, diskread.ErrUnreadable):
 			r.isStateUnreadable = true
 		case errors.Is(err, store.ErrCorrupt):
 			err = errors.Join(err, r.markStateCorrupt())

@@ -49,7 +49,7 @@ func (r *Replica) openStore() (*openedStore, error) {
 }
 
 func (r *Replica) openStoreAt(path string) (*openedStore, error) {
-	opened, err := store.Open(path, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger})
+	opened, err := store.Open(path, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger, FetchSubtree: r.fetchSubtree})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
-	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
@@ -92,7 +91,8 @@ func (r *Replica) GetStatus() api.Status {
 	if p := r.pipeline.Load(); p != nil {
 		status.CheckpointHeight = p.checkpointer.height.Load()
 		status.ExecutedHeight, status.IsPreloading = status.CheckpointHeight, !p.isPreloaded.Load()
-		status.DiskBytes = uint64(p.store.GetStatistics().DiskBytes)
+		statistics := p.store.GetStatistics()
+		status.DiskBytes, status.Integrity = uint64(statistics.DiskBytes), getIntegrityStatus(statistics)
 		if root := p.checkpointer.getNewestCertified(); root != nil {
 			supplied = root.Header
 		}
@@ -172,13 +172,5 @@ func addWindowStatus(status *api.Status, current *windowState) {
 		if _, isCollection := status.Documents[tree.Name]; isCollection {
 			status.Documents[tree.Name] = tree.EntryCount
 		}
-	}
-}
-
-// ReportReadError tells the replica that a read of its state failed. If the store is corrupt, the
-// replica replaces it.
-func (r *Replica) ReportReadError(err error) {
-	if p := r.pipeline.Load(); p != nil && errors.Is(err, store.ErrCorrupt) {
-		p.fail(err)
 	}
 }

@@ -52,7 +52,6 @@ func (s *server) handleBackup(response http.ResponseWriter, request *http.Reques
 	response.Header().Set("Content-Type", api.ContentType)
 	if err := writeBackup(response); err != nil {
 		s.logger.Error("backup failed", "error", err)
-		s.replica.ReportReadError(err)
 		panic(http.ErrAbortHandler) // The connection is cut, so that the body does not look complete.
 	}
 }

@@ -183,7 +183,6 @@ func (s *server) toRefusal(err error) *api.Refusal {
 		return api.Refusef(api.Overloaded, "the selected root left the window before the request read it")
 	case !errors.Is(err, store.ErrClosed):
 		s.logger.Error("request failed", "error", err)
-		s.replica.ReportReadError(err)
 	}
 	return api.Refusef(api.Unavailable, "the replica cannot read its state")
 }

@@ -92,6 +92,20 @@ type Status struct {
 	CPUSeconds    float64 `json:"cpu_seconds"`
 	ResidentBytes uint64  `json:"resident_bytes"`
 	DiskBytes     uint64  `json:"disk_bytes"`
+	// Integrity is omitted while no state is open.
+	Integrity *Integrity `json:"integrity,omitempty"`
+}
+
+// Integrity describes the search for damage in a replica's state, and its repair, since that state was opened.
+type Integrity struct {
+	// ScrubPasses counts the finished reads of all files, and ScrubProgress, from 0 to 1, is the share that the last one has read.
+	ScrubPasses   uint64  `json:"scrub_passes"`
+	ScrubProgress float64 `json:"scrub_progress"`
+	// DamageFound counts the segments that were found damaged, and DamagedSegments is the number of those that are not replaced yet.
+	DamageFound     uint64 `json:"damage_found"`
+	DamagedSegments uint64 `json:"damaged_segments"`
+	// FetchedBytes counts the bytes that peers sent for repairs.
+	FetchedBytes uint64 `json:"fetched_bytes"`
 }
 
 // SchemaChange is the progress of a schema change under the newest root.

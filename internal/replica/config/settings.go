@@ -39,6 +39,8 @@ type Settings struct {
 	// PurgeInterval is the shortest time between two rewrites of the trees that held taken-down
 	// documents. Default: 6 h.
 	PurgeInterval Duration `json:"purge_interval,omitzero"`
+	// ScrubRate is the number of bytes a second at which the replica reads its whole state in search of damage. Default: 4 MiB.
+	ScrubRate ByteSize `json:"scrub_rate,omitzero"`
 	// DrainDelay is how long the replica keeps answering after SIGTERM while
 	// its readiness endpoint fails, so that a load balancer can remove it.
 	DrainDelay Duration `json:"drain_delay,omitzero"`
@@ -63,6 +65,7 @@ func (s Settings) WithDefaults() Settings {
 	s.CheckpointInterval = cmp.Or(s.CheckpointInterval, Duration(30*time.Second))
 	s.SnapshotRetention = cmp.Or(s.SnapshotRetention, Duration(time.Minute))
 	s.PurgeInterval = cmp.Or(s.PurgeInterval, Duration(6*time.Hour))
+	s.ScrubRate = cmp.Or(s.ScrubRate, 4<<20)
 	s.MaxConnections = cmp.Or(s.MaxConnections, int(s.Memory/16/ConnectionBytes))
 	return s
 }

@@ -35,6 +35,7 @@ const (
 	ChannelSync
 	ChannelMembership
 	ChannelReports
+	ChannelRepair
 )
 
 // Message is a datagram from one replica to another. Neither the sender nor a receiver may modify

@@ -9,8 +9,10 @@ import (
 
 // The errors that callers distinguish with errors.Is.
 var (
-	// ErrCorrupt means that the data on disk fails a checksum or a hash. The store must be replaced.
+	// ErrCorrupt means that the data on disk fails a checksum or a hash.
 	ErrCorrupt = segment.ErrCorrupt
+	// ErrUnrepaired accompanies ErrCorrupt if the damage is limited to a subtree that no peer has supplied so far.
+	ErrUnrepaired = errors.New("no peer supplied the damaged data")
 	// ErrUnknownVersion means that another engine, or a later version of the program, wrote the store.
 	ErrUnknownVersion = segment.ErrUnknownVersion
 	// ErrDiskFull means that a write found no free space. The previous checkpoint is intact, and

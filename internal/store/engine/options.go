@@ -4,6 +4,7 @@ package engine
 
 import (
 	"cmp"
+	"context"
 	"hash/crc32"
 	"log/slog"
 
@@ -22,6 +23,9 @@ type Options struct {
 	FS vfs.FS
 	// Logger receives background errors; nil discards them.
 	Logger *slog.Logger
+	// FetchSubtree, unless nil, lets the store repair damage. It passes request to Store.ReadSubtree of other stores, and their
+	// responses to accept, one at a time, until that returns nil. It returns an error if none is accepted before ctx ends.
+	FetchSubtree func(ctx context.Context, request []byte, accept func(response []byte) error) error
 	// OnLock, unless nil, runs once Open has locked the directory, and before a migration. Its error fails Open.
 	OnLock func() error
 	// EstimateTrees, unless nil, gives a loader the final sizes of all trees, as far as they are known when it starts one. It can then cut

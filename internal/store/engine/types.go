@@ -14,6 +14,12 @@ type Statistics struct {
 	PageLoadCount, ReadCount int64
 	// WrittenBytes counts all bytes written, and CleanedBytes those that the cleaner copied.
 	WrittenBytes, CleanedBytes int64
+	// DamageCount counts the segments that were found damaged, and DamagedSegmentCount is the number of those that remain.
+	DamageCount, DamagedSegmentCount int64
+	// FetchCount counts the leaves and partitions that peers supplied, and FetchedBytes all their responses.
+	FetchCount, FetchedBytes int64
+	// ScrubbedBytes counts the bytes that the scrubber read, ScrubPassBytes those of its last pass, and ScrubPassCount its finished passes.
+	ScrubbedBytes, ScrubPassBytes, ScrubPassCount int64
 }
 
 // TreeSize describes a non-empty tree.

@@ -16,10 +16,10 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
-// NeedsCheckpoint reports whether much disk space or a purge waits for a checkpoint, or whether a
-// file is damaged or an eviction cannot write, which Checkpoint then reports.
+// NeedsCheckpoint reports whether much disk space, a damaged segment or a purge waits for a checkpoint, or whether an
+// eviction cannot write, which Checkpoint then reports.
 func (s *Store) NeedsCheckpoint() bool {
-	return s.cleaner.needsCheckpoint() || s.corruption.Load() != nil || s.evictor.isBlocked.Load()
+	return s.cleaner.needsCheckpoint() || s.evictor.isBlocked.Load()
 }
 
 // Checkpoint stores snapshot and metadata atomically and durably. It may run beside later batches.
@@ -32,15 +32,13 @@ func (s *Store) Checkpoint(snapshot *Snapshot, metadata []byte) error {
 }
 
 func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
-	switch corruption := s.CheckIntact(); {
+	switch {
 	case snapshot.store != s || snapshot.view != nil:
 		return fmt.Errorf("snapshot %x belongs to a view or to another store", snapshot.Root())
 	case snapshot.version < s.savedVersion:
 		return fmt.Errorf("snapshot has version %d, expected at least that of the last checkpoint, %d", snapshot.version, s.savedVersion)
 	case s.isClosed:
 		return engine.ErrClosed
-	case corruption != nil:
-		return fmt.Errorf("checkpoint: %w", corruption)
 	}
 	c := checkpoint{store: s, snapshot: snapshot, state: &indexlog.State{Metadata: metadata}}
 	request := s.cleaner.request.Load()
@@ -62,6 +60,7 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 		s.cleaner.request.CompareAndSwap(request, nil)
 	}
 	s.cleaner.waitingBytes.Store(0)
+	s.cleaner.isDamageWaiting.Store(false)
 	s.cleaner.wake.Send()
 	return nil
 }

@@ -3,6 +3,7 @@ package nodestore
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,9 @@ type cleaner struct {
 	stepMutex sync.Mutex
 	// waitingBytes is the size of the segments that only wait for a checkpoint.
 	waitingBytes atomic.Int64
-	cleanedBytes atomic.Int64
+	// isDamageWaiting means that one of those is damaged.
+	isDamageWaiting atomic.Bool
+	cleanedBytes    atomic.Int64
 	// writeLimit is 0 between passes. In a pass, it is the count of written bytes, without the cleaner's, above which commits wait.
 	writeLimit atomic.Int64
 	// request, unless nil, is the checkpoint for which a purge waits.
@@ -46,7 +49,7 @@ func (c *cleaner) getPassBytes() int64 {
 }
 
 func (c *cleaner) needsCheckpoint() bool {
-	return c.request.Load() != nil || c.hasMuchWaiting()
+	return c.request.Load() != nil || c.isDamageWaiting.Load() || c.hasMuchWaiting()
 }
 
 func (c *cleaner) hasMuchWaiting() bool {
@@ -101,16 +104,19 @@ func (c *cleaner) releaseExpired() (hasRemaining bool) {
 	return hasRemaining
 }
 
-// listCandidates returns the sealed segments that need more than a checkpoint to be removed, and updates waitingBytes.
+// listCandidates returns the sealed segments that need more than a checkpoint to be removed, and updates waitingBytes and isDamageWaiting.
 func (c *cleaner) listCandidates() []segmentState {
 	var waitingBytes int64
+	isDamageWaiting := false
 	candidates := slices.DeleteFunc(c.store.space.describeSegments(c.store.segments.ListSealed()), func(state segmentState) bool {
 		if state.awaitsCheckpoint() {
 			waitingBytes += state.ByteCount
+			isDamageWaiting = isDamageWaiting || state.isDamaged
 		}
 		return state.awaitsCheckpoint()
 	})
 	c.waitingBytes.Store(waitingBytes)
+	c.isDamageWaiting.Store(isDamageWaiting)
 	return candidates
 }
 
@@ -156,8 +162,8 @@ func (c *cleaner) takePass(candidates []segmentState, deadBytes int64) []segment
 	return candidates
 }
 
-// cleanSegments makes one sweep that rewrites the leaves in segments. One that a commit changes meanwhile may remain. The caller
-// holds runLock.
+// cleanSegments makes one sweep that rewrites the leaves in segments. One that a commit changes meanwhile may remain, and so does a
+// damaged one that no peer supplies, whose error it returns at the end. The caller holds runLock.
 func (c *cleaner) cleanSegments(ctx context.Context, segments []segmentState) error {
 	c.store.space.selectSegments(segments)
 	var isSelected []bool
@@ -170,14 +176,17 @@ func (c *cleaner) cleanSegments(ctx context.Context, segments []segmentState) er
 		}
 	}
 	var position sweep
-	var err error
+	var err, damage error
 	for isFinished := tags == 0; !isFinished && err == nil; err = cmp.Or(err, ctx.Err()) {
 		isFinished, err = c.runStep(&position, tags, func(location segment.Location) bool {
 			number := int(location.GetSegment())
 			return location != 0 && number < len(isSelected) && isSelected[number]
 		})
+		if errors.Is(err, engine.ErrUnrepaired) {
+			damage, err = err, nil
+		}
 	}
-	return err
+	return cmp.Or(err, damage)
 }
 
 func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(segment.Location) bool) (isFinished bool, err error) {

@@ -208,7 +208,7 @@ func TestDamagedFileIsCorruption(t *testing.T) {
 	}
 }
 
-func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
+func TestCleanerReportsDamageThatNoQueryRead(t *testing.T) {
 	options := newSmallOptions()
 	store := loadStore(t, options, newGenerator(5).DrawModel(300))
 	file, err := options.FS.OpenReadWrite("store/000000.segment", vfs.WriteCategoryUnspecified)
@@ -216,10 +216,9 @@ func TestCheckpointReportsDamageThatNoQueryRead(t *testing.T) {
 	_, err = file.WriteAt([]byte("damage"), 20)
 	requireNoError(t, errors.Join(err, file.Close()))
 	requireErrorIs(t, store.Purge(t.Context()), engine.ErrCorrupt)
-	if !store.NeedsCheckpoint() {
-		t.Error("NeedsCheckpoint is false, expected true after the cleaner found damage")
+	if count := store.GetStatistics().DamagedSegmentCount; count != 1 {
+		t.Errorf("DamagedSegmentCount is %d, expected 1 after the cleaner found damage", count)
 	}
-	requireErrorIs(t, store.Checkpoint(store.Latest(), nil), engine.ErrCorrupt)
 }
 
 // TestWrongRecordIsCorruption gives a stub records with valid checksums.
@@ -235,7 +234,6 @@ func TestWrongRecordIsCorruption(t *testing.T) {
 		store.Latest().trees["plain"].root.Load().GetStub().SetLocation(location)
 		_, _, err = store.Latest().Tree("plain").Get(key)
 		requireErrorIs(t, err, engine.ErrCorrupt)
-		requireErrorIs(t, store.CheckIntact(), engine.ErrCorrupt)
 		batch := store.NewBatch()
 		batch.Tree("plain", trie.Plain).Delete(key)
 		_, err = batch.Commit()

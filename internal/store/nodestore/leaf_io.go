@@ -53,7 +53,7 @@ func (r *leafReader) readRecords(s *Store, readers *engine.ReaderPool, locations
 	r.releaseDecoder()
 	readers.Acquire(len(locations))
 	defer readers.Release(len(locations))
-	contents, err := r.records.Read(s.segments, locations)
+	contents, err := r.records.ReadOnce(s.segments, locations)
 	r.decoder = leafDecoders.Get().(*leaf.Decoder)
 	return contents, err
 }

@@ -89,7 +89,7 @@ func (m *leafMerger) runStep(position *sweep, limit node.SizeLimit) (isFinished 
 	for batch := range slices.Chunk(merges, batchLength) {
 		group.Go(func() error { return m.writeRecords(latest, batch) })
 	}
-	err = s.recordError(group.Wait())
+	err = group.Wait()
 	m.applyMerges(merges)
 	return isFinished, err
 }

@@ -1,6 +1,8 @@
 package nodestore
 
 import (
+	"context"
+	"errors"
 	"runtime"
 	"slices"
 
@@ -39,12 +41,47 @@ func (s *Store) writeRecords(updates []leafUpdate, stream *segment.Stream) error
 			pending = append(pending, &updates[index])
 		}
 	}
+	ctx, cancel := s.repairer.startFetches()
+	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(getBackgroundWorkerCount() + 1) // One more waits for the disk.
 	for batch := range slices.Chunk(pending, segment.MaxBatchLength) {
-		group.Go(func() error { return s.writeBatch(batch, stream) })
+		group.Go(func() error {
+			err := s.writeBatch(batch, stream)
+			if errors.Is(err, engine.ErrCorrupt) {
+				err = s.recoverBatch(ctx, batch, stream)
+			}
+			return err
+		})
 	}
-	return s.recordError(group.Wait())
+	return group.Wait()
+}
+
+// recoverBatch finishes a call of writeBatch that has met damage. It skips a damaged leaf that is not required, or that no peer supplies.
+func (s *Store) recoverBatch(ctx context.Context, updates []*leafUpdate, stream *segment.Stream) (damage error) {
+	writer := takeLeafWriter()
+	defer writer.release()
+	var allocator node.HeapAllocator
+	defer runtime.KeepAlive(&allocator)
+	for _, update := range updates {
+		if update.location != 0 {
+			continue
+		}
+		if !update.isRequired {
+			_, _ = s.repairer.readStoredLeaf(update.tree.kind, update.stub) // It reports the damage, so that the evictor need not wait for a peer.
+			continue
+		}
+		entries, err := s.repairer.recoverLeaf(ctx, update.tree, update.stub, false)
+		if err == nil {
+			update.location, err = writer.writeSubtree(stream, update.tree.name, buildSubtree(&allocator, update.tree.kind, entries))
+		}
+		if errors.Is(err, engine.ErrUnrepaired) {
+			damage = err
+		} else if err != nil {
+			return err
+		}
+	}
+	return damage
 }
 
 // getBackgroundWorkerCount returns the number of processors that a checkpoint, the evictor or the cleaner may take.

@@ -22,7 +22,9 @@ func openSegments(directory string, options engine.Options) (*segment.Set, error
 	if err := formatv1.CheckUnlocked(options.FS, directory); err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}
-	segments, err := segment.Open(directory, segment.Options{FS: options.FS, Format: segment.NodeFormat, Logger: options.Logger, SegmentBytes: options.SegmentBytes})
+	segments, err := segment.Open(directory, segment.Options{
+		FS: options.FS, Format: segment.NodeFormat, Logger: options.Logger, SegmentBytes: options.SegmentBytes, AllowsTruncated: options.FetchSubtree != nil,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open store %q: %w", directory, err)
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/proofjoin/proofjoin/internal/store/diskread"
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
@@ -38,12 +39,18 @@ func Open(directory string, options engine.Options) (*Store, error) {
 	s.evictor.initialize(s)
 	s.cleaner = cleaner{store: s, wake: engine.NewSignal(), runLock: semaphore.NewWeighted(1), purgeLock: semaphore.NewWeighted(1)}
 	s.merger.store = s
+	s.repairer.store, s.repairer.wake = s, engine.NewSignal()
+	s.background, s.stopBackground = context.WithCancel(context.Background())
+	for _, number := range segments.ListTruncated() {
+		s.repairer.reportDamage(number, errors.New("the file is missing or truncated"))
+	}
 	if err := s.loadIndex(); err != nil {
+		s.stopBackground()
 		s.cache.memory.Discard()
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), segments.Close())
 	}
 	s.raiseLeafLimit()
-	s.background, s.stopBackground = context.WithCancel(context.Background())
+	s.workers.Go(func() { s.repairer.run(s.background) })
 	s.workers.Go(func() { s.evictor.run(s.background) })
 	s.workers.Go(func() { s.cleaner.run(s.background) })
 	return s, nil
@@ -57,28 +64,70 @@ func (s *Store) loadIndex() error {
 	}
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.GOMAXPROCS(0)) // Half of them wait for the disk.
-	subtrees := make([][]node.Reference, len(state.Trees))
+	loads := make([][]partitionLoad, len(state.Trees))
 	for treeIndex, tree := range state.Trees {
-		subtrees[treeIndex] = make([]node.Reference, len(tree.Partitions))
+		loads[treeIndex] = make([]partitionLoad, len(tree.Partitions))
 		for index, partition := range tree.Partitions {
-			group.Go(func() (err error) {
-				subtrees[treeIndex][index], err = s.loadPartition(tree.Kind, partition)
-				return err
+			load := &loads[treeIndex][index]
+			group.Go(func() error {
+				load.subtree, load.err = s.loadPartition(tree.Kind, partition)
+				return nil
 			})
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
+	_ = group.Wait() // The errors are in loads.
 	trees := map[string]*treeState{}
-	for index, tree := range state.Trees {
-		trees[tree.Name] = newTreeState(tree.Name, tree.BuildRoot(s.cache.memory, subtrees[index]))
+	for index := range state.Trees {
+		tree := &state.Trees[index]
+		subtrees, err := s.replaceDamagedPartitions(tree, loads[index])
+		if err != nil {
+			return err
+		}
+		trees[tree.Name] = newTreeState(tree.Name, tree.BuildRoot(s.cache.memory, subtrees))
+	}
+	if s.repairer.fetchCount.Load() > 0 {
+		if err := s.segments.Commit(state.Encode(), nil); err != nil {
+			return err
+		}
 	}
 	s.latest.Store(newSnapshot(s, trees))
 	s.saved.Store(state)
 	s.space.recordCheckpoint(state.MeasureSegments(), nil)
 	s.cache.isComplete.Store(len(trees) == 0)
 	return nil
+}
+
+// partitionLoad is the result of Store.loadPartition.
+type partitionLoad struct {
+	subtree node.Reference
+	err     error
+}
+
+// replaceDamagedPartitions replaces each partition of tree whose load has met damage, and returns the subtrees of all.
+func (s *Store) replaceDamagedPartitions(tree *indexlog.Tree, loads []partitionLoad) (subtrees []node.Reference, err error) {
+	var partitions []*indexlog.Partition
+	for index, load := range loads {
+		if load.err == nil {
+			partitions, subtrees = append(partitions, tree.Partitions[index]), append(subtrees, load.subtree)
+			continue
+		}
+		if !errors.Is(load.err, engine.ErrCorrupt) {
+			return nil, load.err
+		}
+		replacements, err := s.repairer.replacePartition(treeKey{tree.Name, tree.Kind}, tree.Partitions[index], load.err)
+		if err != nil {
+			return nil, err
+		}
+		for _, partition := range replacements {
+			subtree, err := s.loadPartition(tree.Kind, partition)
+			if err != nil {
+				return nil, err
+			}
+			partitions, subtrees = append(partitions, partition), append(subtrees, subtree)
+		}
+	}
+	tree.Partitions = partitions
+	return subtrees, nil
 }
 
 func (s *Store) loadPartition(kind trie.Kind, partition *indexlog.Partition) (subtree node.Reference, err error) {
@@ -102,8 +151,14 @@ var partitionDecoders = sync.Pool{New: func() any { return new(indexlog.Decoder)
 func (s *Store) readPartition(readers *engine.ReaderPool, partition *indexlog.Partition, visit func([]indexlog.Leaf) error) error {
 	reader := takeLeafReader()
 	defer reader.release()
-	contents, err := reader.readRecords(s, readers, partition.Records)
-	if err != nil {
+	var contents [][]byte
+	if err := diskread.Retry(func() (err error) {
+		contents, err = reader.readRecords(s, readers, partition.Records)
+		return err
+	}); err != nil {
+		for _, location := range partition.Records {
+			_, _ = s.readRecord(location) // It reports the damaged ones.
+		}
 		return err
 	}
 	decoder := partitionDecoders.Get().(*indexlog.Decoder)

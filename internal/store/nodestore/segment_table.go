@@ -27,6 +27,8 @@ type segmentUsage struct {
 	// isSelected asks the cleaner to rewrite the segment's leaves, and the next checkpoint its partitions.
 	isSelected bool
 	isRemoved  bool
+	// isDamaged asks the repairer to select the segment.
+	isDamaged bool
 }
 
 // segmentState describes a sealed segment that no checkpoint has removed.
@@ -111,6 +113,40 @@ func (t *segmentTable) selectSegments(segments []segmentState) {
 	for _, selected := range segments {
 		t.getUsageLocked(selected.Number).isSelected = true
 	}
+}
+
+// markDamaged reports whether the segment is neither removed nor marked already.
+func (t *segmentTable) markDamaged(number uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	usage := t.getUsageLocked(number)
+	isNew := !usage.isDamaged && !usage.isRemoved
+	usage.isDamaged = true
+	return isNew
+}
+
+func (t *segmentTable) isDamaged(number uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getUsageLocked(number).isDamaged
+}
+
+func (t *segmentTable) clearDamaged(number uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.usages[number].isDamaged = false
+}
+
+// listDamaged returns the numbers of the damaged segments that no checkpoint has removed.
+func (t *segmentTable) listDamaged() (numbers []uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for number, usage := range t.usages {
+		if usage.isDamaged && !usage.isRemoved {
+			numbers = append(numbers, uint32(number))
+		}
+	}
+	return numbers
 }
 
 // recordCheckpoint takes the result of indexlog.State.MeasureSegments, and the segments that the checkpoint has removed.

@@ -208,7 +208,8 @@ func (c *slicedCommit) LoadSubtrees(stubs []*node.Stub, subtrees []node.Referenc
 	return err
 }
 
-// evictLeaves writes and frees the leaves of stubs, which this commit has made. One that the disk does not take stays cached.
+// evictLeaves writes and frees the leaves of stubs, which this commit has made. One that the disk does not take stays cached, and so
+// does one whose record may be damaged: no peer has the version between two slices.
 func (c *slicedCommit) evictLeaves(stubs []*node.Stub) {
 	writer := takeLeafWriter()
 	defer writer.release()
@@ -218,7 +219,7 @@ func (c *slicedCommit) evictLeaves(stubs []*node.Stub) {
 			location, _ := writer.writeSubtree(c.store.evictedStream, c.tree.name, subtree) // The evictor reports a lasting error.
 			stub.SetLocation(location)
 		}
-		if subtree != 0 && stub.GetLocation() != 0 {
+		if subtree != 0 && stub.GetLocation() != 0 && !c.store.space.isDamaged(stub.GetLocation().GetSegment()) {
 			var blocks nodetrie.BlockList
 			blocks.AddSubtree(subtree)
 			stub.Subtree.Initialize(0)

@@ -150,24 +150,24 @@ func estimateLoadBytes(loads []leafLoad) (byteCount int64) {
 	return byteCount
 }
 
-// recordError is Store.recordError for a read of s.
+// recordError returns ErrClosed in place of the damage that a closed view meets, whose segments may be gone.
 func (s *Snapshot) recordError(err error) error {
 	if errors.Is(err, engine.ErrCorrupt) && s.view != nil && s.view.isClosed() {
-		return engine.ErrClosed // Its segments may be gone.
+		return engine.ErrClosed
 	}
-	return s.store.recordError(err)
+	return err
 }
 
 func (s *source) loadLeaves(loads []leafLoad) error {
 	batchLength := getBatchLength(loads)
 	if len(loads) <= batchLength {
-		return s.loadBatch(loads)
+		return s.loadOrRecoverBatch(loads)
 	}
 	slices.SortFunc(loads, func(a, b leafLoad) int { return cmp.Compare(a.location, b.location) })
 	var group errgroup.Group
 	group.SetLimit(s.getReaders().GetBatchCount() + 1)
 	for batch := range slices.Chunk(loads, batchLength) {
-		group.Go(func() error { return s.loadBatch(batch) })
+		group.Go(func() error { return s.loadOrRecoverBatch(batch) })
 	}
 	return group.Wait()
 }
@@ -237,6 +237,11 @@ func (r *leafReader) cacheLeaf(stub *node.Stub, content []byte) (node.Reference,
 	if err != nil {
 		return 0, err
 	}
+	return r.installLeaf(stub, loaded), nil
+}
+
+// installLeaf is cacheLeaf for loaded, whose blocks are r.allocator.Allocated.
+func (r *leafReader) installLeaf(stub *node.Stub, loaded node.Reference) node.Reference {
 	if pruned := stub.Pruned.Load(); pruned != 0 {
 		fragment.CopyMarks(loaded, fragment.Get(pruned))
 	}
@@ -244,10 +249,10 @@ func (r *leafReader) cacheLeaf(stub *node.Stub, content []byte) (node.Reference,
 	for !stub.Subtree.StoreIfEmpty(loaded) {
 		if cached := stub.Subtree.Load(); cached != 0 {
 			r.allocator.Heap.Free(r.allocator.Allocated)
-			return cached, nil
+			return cached
 		}
 	}
-	return loaded, nil
+	return loaded
 }
 
 func (s *source) newPrivateAllocator(byteCount int64) *node.HeapAllocator {

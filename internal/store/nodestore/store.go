@@ -10,7 +10,6 @@ package nodestore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -67,6 +66,8 @@ type Store struct {
 	evictor  evictor
 	cleaner  cleaner
 	merger   leafMerger
+	repairer repairer
+	scrub    scrubProgress
 	// background ends with stopBackground, and workers counts the goroutines that use it.
 	background     context.Context
 	stopBackground context.CancelFunc
@@ -78,9 +79,7 @@ type Store struct {
 	savedVersion    uint32
 	saved           atomic.Pointer[indexlog.State]
 	// views has each open *View as a key.
-	views sync.Map
-	// corruption is the first damage that a read met, or nil.
-	corruption    atomic.Pointer[error]
+	views         sync.Map
 	leafLoadCount atomic.Int64
 }
 
@@ -130,23 +129,6 @@ func (s *Store) pinLatest() (*Snapshot, *engine.Pin, error) {
 // Metadata returns the metadata of the last checkpoint, or nil if there is none. It is read-only.
 func (s *Store) Metadata() []byte { return s.saved.Load().Metadata }
 
-// CheckIntact returns the first damage that a read has met, which wraps ErrCorrupt, or nil.
-func (s *Store) CheckIntact() error {
-	if corruption := s.corruption.Load(); corruption != nil {
-		return *corruption
-	}
-	return nil
-}
-
-// recordError remembers damage, so that the next checkpoint reports it even if no commit meets it.
-func (s *Store) recordError(err error) error {
-	if errors.Is(err, engine.ErrCorrupt) {
-		corruption := err
-		s.corruption.CompareAndSwap(nil, &corruption)
-	}
-	return err
-}
-
 // GetStatistics returns the current statistics.
 func (s *Store) GetStatistics() engine.Statistics {
 	disk, totalBytes := s.segments.GetStatistics(), s.cache.memory.GetTotalBytes()
@@ -154,5 +136,8 @@ func (s *Store) GetStatistics() engine.Statistics {
 		ResidentBytes: s.cache.getResidentBytes(), InnerBytes: s.cache.indexBytes.Load(),
 		SlabBytes: totalBytes, FreeBytes: totalBytes - s.cache.memory.GetUsedBytes(), DiskBytes: disk.DiskBytes,
 		PageLoadCount: s.leafLoadCount.Load(), ReadCount: disk.ReadCount, WrittenBytes: disk.WrittenBytes, CleanedBytes: s.cleaner.cleanedBytes.Load(),
+		DamageCount: s.repairer.damageCount.Load(), DamagedSegmentCount: int64(len(s.space.listDamaged())),
+		FetchCount: s.repairer.fetchCount.Load(), FetchedBytes: s.repairer.fetchedBytes.Load(),
+		ScrubbedBytes: s.scrub.totalBytes.Load(), ScrubPassBytes: s.scrub.passBytes.Load(), ScrubPassCount: s.scrub.passCount.Load(),
 	}
 }

@@ -24,6 +24,8 @@ type file struct {
 	createdAt int64
 	// hasUnlistedBytes means that the file is longer than Open found in the manifest. A crash may have left any records there.
 	hasUnlistedBytes bool
+	// isTruncated means that it is shorter.
+	isTruncated bool
 	// writtenBytes is the length of the prefix that reads find in the file.
 	writtenBytes atomic.Int64
 	// listableBytes is the length of the prefix that a manifest can list, which in NodeFormat ends with a footer.
@@ -50,8 +52,11 @@ func (s *Set) newFile(handle vfs.File, number uint32) *file {
 	return &file{File: handle, number: number, readUnit: readUnit, createdAt: s.writtenBytes.Load(), referenceCount: 1}
 }
 
-func (s *Set) openFile(entry manifestEntry) (*file, error) {
+func (s *Set) openFile(entry manifestEntry, allowsTruncated bool) (*file, error) {
 	handle, err := s.fs.Open(s.getPath(entry.number))
+	if errors.Is(err, fs.ErrNotExist) && allowsTruncated {
+		handle, err = s.fs.OpenReadWrite(s.getPath(entry.number), vfs.WriteCategoryUnspecified) // It creates an empty file.
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -59,7 +64,7 @@ func (s *Set) openFile(entry manifestEntry) (*file, error) {
 		return nil, err
 	}
 	info, err := handle.Stat()
-	if err == nil && info.Size() < entry.length {
+	if err == nil && info.Size() < entry.length && !allowsTruncated {
 		err = fmt.Errorf("%w: segment %d has %d bytes, expected at least %d", ErrCorrupt, entry.number, info.Size(), entry.length)
 	}
 	if err != nil {
@@ -67,6 +72,7 @@ func (s *Set) openFile(entry manifestEntry) (*file, error) {
 	}
 	opened := s.newFile(handle, entry.number)
 	opened.hasUnlistedBytes = info.Size() > entry.length
+	opened.isTruncated = info.Size() < entry.length
 	opened.syncedBytes = entry.length
 	opened.writtenBytes.Store(entry.length)
 	opened.listableBytes.Store(entry.length)

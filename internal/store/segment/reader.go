@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/diskread"
 )
 
 const (
@@ -43,14 +45,26 @@ type Reader struct {
 
 // Read returns the content of the record at each location. The reads run concurrently, and the result
 // is valid until the next call.
-func (r *Reader) Read(s *Set, locations []Location) ([][]byte, error) {
+func (r *Reader) Read(s *Set, locations []Location) (contents [][]byte, err error) {
+	err = diskread.Retry(func() (err error) {
+		contents, err = r.ReadOnce(s, locations)
+		return err
+	})
+	return contents, err
+}
+
+// ReadOnce is Read that returns ErrCorrupt after the first media error, for a caller that has another copy.
+func (r *Reader) ReadOnce(s *Set, locations []Location) ([][]byte, error) {
 	err := s.use(func() error {
 		if err := r.planReads(s, locations); err != nil {
 			return err
 		}
 		s.readCount.Add(int64(len(r.reads)))
-		return retryRead(func() error { return r.runReads(s) })
+		return r.runReads(s)
 	})
+	if diskread.IsMediaError(err) {
+		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -119,10 +133,6 @@ func (r *Reader) planReads(s *Set, locations []Location) error {
 
 // runReads fills the buffers, and shortens those that a file ends in.
 func (r *Reader) runReads(s *Set) error {
-	for index := range r.reads {
-		// A failed attempt may have shortened it, at the sector before a bad one.
-		r.reads[index].buffer = r.reads[index].buffer[:r.reads[index].length]
-	}
 	if len(r.reads) > 0 && r.reads[0].file.Fd() != vfs.InvalidFd {
 		if queue, err := s.getQueue(); err == nil {
 			return queue.run(&r.submission, r.reads)
@@ -161,10 +171,17 @@ func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]
 	if err != nil {
 		return err
 	}
+	return s.scanFile(source, func(_ int64, locations []Location, contents [][]byte) error { return visit(locations, contents) })
+}
+
+// scanFile is Scan for the bytes that source has now. It also passes the number of bytes by which it has advanced.
+func (s *Set) scanFile(source *file, visit func(byteCount int64, locations []Location, contents [][]byte) error) error {
 	var locations []Location
 	var contents [][]byte
-	memory := allocateAligned(int(min(scanBytes, source.writtenBytes.Load())))
-	for offset, length := int64(0), source.writtenBytes.Load(); offset < length; {
+	length := source.writtenBytes.Load()
+	memory := allocateAligned(int(min(scanBytes, length)))
+	for offset := int64(0); offset < length; {
+		firstOffset := offset
 		start := offset &^ (alignment - 1)
 		data := memory[:min(int64(cap(memory)), length-start)]
 		if err := s.readAligned(source, data, start); err != nil {
@@ -188,7 +205,7 @@ func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]
 				continue
 			}
 			content, err := parseFrame(rest)
-			location := newLocation(number, offset, frameHeaderBytes+len(content))
+			location := newLocation(source.number, offset, frameHeaderBytes+len(content))
 			if err != nil {
 				return fmt.Errorf("%v: %w", location, err)
 			}
@@ -197,7 +214,7 @@ func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]
 			}
 			offset += int64(frameHeaderBytes + len(content))
 		}
-		if err := visit(locations, contents); err != nil {
+		if err := visit(offset-firstOffset, locations, contents); err != nil {
 			return err
 		}
 	}

@@ -65,6 +65,8 @@ type Options struct {
 	Logger *slog.Logger
 	// SegmentBytes is 0 outside tests.
 	SegmentBytes int64
+	// AllowsTruncated lets Open accept a missing or truncated segment of NodeFormat. Reads of its lost bytes return ErrCorrupt.
+	AllowsTruncated bool
 }
 
 // Open locks directory and opens its segments as of the last commit, or creates an empty set. It returns
@@ -95,7 +97,7 @@ func Open(directory string, options Options) (*Set, error) {
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	if err := s.recoverFiles(); err != nil {
+	if err := s.recoverFiles(options.AllowsTruncated); err != nil {
 		return nil, errors.Join(classifyError(err), s.Close())
 	}
 	return s, nil
@@ -116,7 +118,7 @@ func (s *Set) logFallback(message string, err error) {
 }
 
 // recoverFiles opens the listed segments, cuts them to their listed lengths, and removes the others.
-func (s *Set) recoverFiles() error {
+func (s *Set) recoverFiles(allowsTruncated bool) error {
 	names, err := s.fs.List(s.directory)
 	if err != nil {
 		return err
@@ -141,7 +143,7 @@ func (s *Set) recoverFiles() error {
 	for _, entry := range entries {
 		var opened *file
 		if err := retryRead(func() (err error) {
-			opened, err = s.openFile(entry)
+			opened, err = s.openFile(entry, allowsTruncated && s.openedFormat == NodeFormat)
 			return err
 		}); err != nil {
 			return err

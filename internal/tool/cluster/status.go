@@ -71,22 +71,27 @@ func FetchStatus(ctx context.Context, client *http.Client, endpoint string) (sta
 // PrintStatuses writes statuses as a table, followed by the causes of the replicas' problems.
 func PrintStatuses(output io.Writer, statuses []EndpointStatus) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "REPLICA\tENDPOINT\tROLE\tSTATE\tCOMMITTED\tEXECUTED\tCERTIFIED\tROOT AGE\tCLOCK OFFSET")
+	fmt.Fprintln(table, "REPLICA\tENDPOINT\tROLE\tSTATE\tCOMMITTED\tEXECUTED\tCERTIFIED\tROOT AGE\tCLOCK OFFSET\tSCRUBBED")
 	var notes []string
 	var newest *api.Status
 	for _, entry := range statuses {
 		endpoint, status := terminal.Escape(entry.Endpoint), entry.Status
 		if status == nil {
-			fmt.Fprintf(table, "-\t%s\t-\tunreachable\t-\t-\t-\t-\t-\n", endpoint)
+			fmt.Fprintf(table, "-\t%s\t-\tunreachable\t-\t-\t-\t-\t-\t-\n", endpoint)
 			notes = append(notes, endpoint+": "+terminal.Escape(entry.Error))
 			continue
 		}
-		rootAge := "-"
+		rootAge, scrubbed := "-", "-"
+		if integrity := status.Integrity; integrity != nil {
+			if scrubbed = fmt.Sprintf("%.0f%%", 100*integrity.ScrubProgress); integrity.DamageFound > 0 {
+				notes = append(notes, fmt.Sprintf("replica %d: damaged segments: %d found, %d not repaired yet", status.Replica, integrity.DamageFound, integrity.DamagedSegments))
+			}
+		}
 		if status.CertifiedHeight > 0 {
 			rootAge = fmt.Sprintf("%.2fs", status.RootAgeSeconds)
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%+.3fs ±%.3fs\n", status.Replica, endpoint, terminal.Escape(status.Role), terminal.Escape(string(status.State)),
-			status.CommittedHeight, status.ExecutedHeight, status.CertifiedHeight, rootAge, status.ClockOffsetSeconds, status.ClockUncertaintySeconds)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%d\t%d\t%d\t%s\t%+.3fs ±%.3fs\t%s\n", status.Replica, endpoint, terminal.Escape(status.Role), terminal.Escape(string(status.State)),
+			status.CommittedHeight, status.ExecutedHeight, status.CertifiedHeight, rootAge, status.ClockOffsetSeconds, status.ClockUncertaintySeconds, scrubbed)
 		if status.Reason != "" {
 			notes = append(notes, fmt.Sprintf("replica %d: %s", status.Replica, terminal.Escape(status.Reason)))
 		}
