@@ -128,7 +128,7 @@ func (d *Dataset) PostTime(post int) int64 {
 // PostText returns the text of a post.
 func (d *Dataset) PostText(post int) string {
 	random := d.newStream(postText, uint64(post))
-	return random.drawText(d.Spec.Dataset.PostTextBytes)
+	return random.drawText(d.Spec.Dataset.PostTextBytes, d.Spec.Dataset.RealisticText)
 }
 
 // Profile returns the profile of a user. The two fields together are the profile body of the workload file.
@@ -137,7 +137,7 @@ func (d *Dataset) Profile(user int) (name, bio string) {
 }
 
 func (d *Dataset) drawProfile(random stream) (name, bio string) {
-	body := random.drawText(d.Spec.Dataset.ProfileTextBytes)
+	body := random.drawText(d.Spec.Dataset.ProfileTextBytes, d.Spec.Dataset.RealisticText)
 	nameBytes := min(len(body), profileNameBytes)
 	return body[:nameBytes], body[nameBytes:]
 }

@@ -33,7 +33,6 @@ const (
 	// recencySigma is the sigma of the log-normal distributions of post distances and like delays.
 	recencySigma = 1.75
 	maxTextBytes = 1 << 20
-	textAlphabet = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
 )
 
 // stream is a SplitMix64 generator. Unlike math/rand, it is seeded without allocation, which the dataset does for
@@ -117,20 +116,6 @@ func (s *stream) drawWeighted(weights []float64) int {
 
 func (s *stream) drawSize(size Size) int {
 	return int(max(1, min(math.Round(s.drawLogNormal(size.Median, size.Sigma)), size.Max)))
-}
-
-func (s *stream) drawText(size Size) string {
-	length := s.drawSize(size)
-	var buffer [512]byte
-	text := buffer[:0]
-	for len(text) < length {
-		random := s.drawBits()
-		for range 10 {
-			text = append(text, textAlphabet[random&63])
-			random >>= 6
-		}
-	}
-	return string(text[:length])
 }
 
 // rankDistribution is a Skew over count ranks. With c = 1 + offset_ratio*count and p = 1 - exponent, it evaluates

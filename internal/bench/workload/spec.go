@@ -43,6 +43,8 @@ type DatasetSpec struct {
 	PostTextBytes    Size         `json:"post_text_bytes"`
 	ProfileTextBytes Size         `json:"profile_text_bytes"`
 	Follows          FollowSpec   `json:"follows,omitzero"`
+	// RealisticText makes bodies compress like English. They are otherwise random characters.
+	RealisticText bool `json:"realistic_text,omitzero"`
 }
 
 // ReadSpec describes the feed requests.

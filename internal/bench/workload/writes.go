@@ -44,7 +44,7 @@ type Write struct {
 // WriteText returns the text of the post that a CreatePost write creates.
 func (d *Dataset) WriteText(write Write) string {
 	random := d.newStream(writeText, uint64(write.Post))
-	return random.drawText(d.Spec.Dataset.PostTextBytes)
+	return random.drawText(d.Spec.Dataset.PostTextBytes, d.Spec.Dataset.RealisticText)
 }
 
 // WriteProfile returns the profile that an UpdateProfile write stores.
