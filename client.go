@@ -87,6 +87,10 @@ type Options struct {
 	// of its query, names what the client holds, and the response leaves that out. A negative value
 	// turns this off.
 	ProofCacheBytes int
+	// CompressResponses asks the replicas to compress their answers, which makes a feed of English text a third smaller. It is
+	// off because that takes a replica about four times the CPU of the feed, and the client twice. Turn it on for a slow or
+	// metered link, such as a phone's. See journal/response-compression.md.
+	CompressResponses bool
 	// ExpectedSchema is the schema that the app was built for, as JSON. If it is the cluster's, the
 	// first response proves its hash instead of carrying it. It is never used unproven.
 	ExpectedSchema []byte
@@ -178,7 +182,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	}
 	config := failover.Config{
 		Endpoints: options.Endpoints, ActiveCount: options.ActiveEndpoints, Transport: options.Transport,
-		MaxInFlight: options.MaxInFlight, MaxAttempts: options.MaxAttempts,
+		MaxInFlight: options.MaxInFlight, MaxAttempts: options.MaxAttempts, AcceptsCompression: options.CompressResponses,
 	}
 	if config.Transport == nil {
 		client.ownTransport = newTransport(&options)

@@ -315,7 +315,8 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	result := &Result{schema: cache.schema, header: header, response: response, workspace: workspace}
 	result.Info = Info{
 		Height: header.Height, RootTime: header.Time().UTC(), StateRoot: header.StateRoot,
-		RequestBytes: a.requestBytes, ResponseBytes: len(response.Body()), IsDelta: isDelta, Endpoint: response.Endpoint,
+		RequestBytes: a.requestBytes, ResponseBytes: len(response.Body()), TransferredBytes: response.TransferredBytes,
+		IsDelta: isDelta, Endpoint: response.Endpoint,
 	}
 	switch {
 	case len(a.request.Template) > 0:

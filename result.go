@@ -27,6 +27,8 @@ type Info struct {
 	// distinct documents in the answer. ProofBytes is ResponseBytes minus the documents that it carried, and at
 	// least 0, because a response carries equal bodies and common prefixes of keys only once.
 	RequestBytes, ResponseBytes, DocumentBytes, ProofBytes int
+	// TransferredBytes is ResponseBytes before the decompression of Options.CompressResponses.
+	TransferredBytes int
 	// IsDelta means that the response left out what the client held from an earlier one.
 	IsDelta bool
 	// VerificationTime covers the certificate, if it was new, the hashes and the query's execution.

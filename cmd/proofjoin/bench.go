@@ -66,6 +66,7 @@ func (f *benchFlags) define(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.WarmUp, "warm-up", 5*time.Second, "unmeasured traffic before the measurement")
 	flags.BoolVar(&f.printsJSON, "json", false, "print one line of JSON")
 	flags.IntVar(&o.ReadReplicaCount, "read-replicas", 0, "send reads to only the first K replicas (default: all)")
+	flags.BoolVar(&o.CompressResponses, "compress-responses", false, "ask the replicas to compress their answers")
 	flags.IntVar(&o.ProofCacheBytes, "proof-cache-bytes", 256<<20, "memory for the recent proofs of all sessions of this process; -1 makes every response whole")
 	flags.BoolVar(&o.BypassJoinIndex, "bypass-join-index", false, "prove every joined document from its own tree")
 	flags.IntVar(&o.SampleCount, "samples", 5000, "answers to compare with the reference model; 0 keeps no write history")

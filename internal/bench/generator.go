@@ -119,7 +119,7 @@ func (g *generator) openClient(endpoints []string, maxInFlight int) (*proofjoin.
 	return proofjoin.Open(g.ClusterFile, proofjoin.Options{
 		Endpoints: endpoints, ActiveEndpoints: g.ActiveEndpoints, MaxAttempts: g.MaxAttempts, Transport: &g.transport,
 		MaxAge: time.Duration(g.Dataset.Spec.Reads.MaxRootAgeMilliseconds) * time.Millisecond, Timeout: g.Timeout,
-		ProofCacheBytes: g.ProofCacheBytes, MaxInFlight: maxInFlight,
+		ProofCacheBytes: g.ProofCacheBytes, CompressResponses: g.CompressResponses, MaxInFlight: maxInFlight,
 		OnFailure: func(_ string, err error) { g.recorder.recordFailedAttempt(errors.Is(err, proofjoin.ErrInvalidProof)) },
 	})
 }

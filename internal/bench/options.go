@@ -46,7 +46,9 @@ type Options struct {
 	Endpoints []string
 	// ActiveEndpoints, MaxAttempts and ProofCacheBytes are the SDK's options of the same names.
 	ActiveEndpoints, MaxAttempts, ProofCacheBytes int
-	TLSConfig                                     *tls.Config
+	// CompressResponses is the SDK's option too.
+	CompressResponses bool
+	TLSConfig         *tls.Config
 
 	// OnStart, unless nil, is called once the process is connected, before it sends traffic.
 	OnStart func() error

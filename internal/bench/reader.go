@@ -147,7 +147,7 @@ func (r *reader) sendRead(ctx context.Context, scheduled time.Time, s readSessio
 		return
 	}
 	defer feed.Release()
-	call.postCount, call.responseBytes, call.proofBytes = feed.Len(), feed.ResponseBytes, feed.ProofBytes
+	call.postCount, call.responseBytes, call.proofBytes = feed.Len(), feed.TransferredBytes, feed.ProofBytes
 	isNewestPage := s.request.Before == workload.Position{}
 	call.requestBytes, call.isFirstRead, call.isRefresh = feed.RequestBytes, s.height == 0, isNewestPage && s.hasNewestPage
 	call.isUnsharedFollowingTimeline = r.isUnsharedFollowingTimeline(s.request)

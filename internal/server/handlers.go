@@ -104,10 +104,14 @@ func (s *server) executeRead(r *request) error {
 	if s.loop.finishRead(); errors.Is(err, errLargeRead) {
 		err = s.proveLarge(r)
 	}
-	if err == nil && r.read.waiter != nil {
+	if err != nil {
+		return err
+	}
+	if r.read.waiter != nil {
 		return s.parkWaiter(r)
 	}
-	return err
+	s.compressResponse(r)
+	return nil
 }
 
 func (s *server) handleNonce(r *request) error {

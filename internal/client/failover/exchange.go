@@ -12,38 +12,14 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
-// maxPooledBytes limits both the buffers that are reused and what a Content-Length allocates.
-const maxPooledBytes = 1 << 20
-
 // ErrUnknownPath is the cause of a failure with status 404.
 var ErrUnknownPath = errors.New("HTTP status 404")
-
-var responsePool = sync.Pool{New: func() any { return new(Response) }}
-
-// Response is the body of a response with status 200.
-type Response struct {
-	// Endpoint is the base URL that answered.
-	Endpoint string
-	body     bytes.Buffer
-}
-
-// Body returns the bytes of the response, which are valid until Release.
-func (r *Response) Body() []byte { return r.body.Bytes() }
-
-// Release lets a later attempt reuse the response's memory. Calling it is optional.
-func (r *Response) Release() {
-	if r.body.Cap() <= maxPooledBytes {
-		r.body.Reset()
-		responsePool.Put(r)
-	}
-}
 
 // address is the driver's part of an endpoint.
 type address struct {
@@ -96,6 +72,10 @@ func (e *exchange) run(ctx context.Context, path string, body []byte) {
 		Header: http.Header{"User-Agent": nil, "Idempotency-Key": nil},
 		Close:  e.closeSuspectConnections(),
 	}
+	if e.pool.config.AcceptsCompression {
+		requestURL.RawQuery += "&" + api.CompressParameter
+		request.Header["Accept-Encoding"] = []string{"gzip"}
+	}
 	e.response, e.err = e.roundTrip(request.WithContext(ctx))
 }
 
@@ -108,13 +88,7 @@ func (e *exchange) roundTrip(request *http.Request) (*Response, *Failure) {
 	defer e.progressTime.Store(0)
 	e.isMultiplexed = reply.ProtoMajor > 1
 	response := responsePool.Get().(*Response)
-	response.body.Grow(int(min(max(reply.ContentLength, 0), maxPooledBytes)) + bytes.MinRead)
-	length, err := response.body.ReadFrom(io.LimitReader(progressReader{reply.Body, e}, e.maxResponseBytes+1))
-	if err == nil && length > api.MaxResponseBytes {
-		err = fmt.Errorf("response exceeds %d bytes", api.MaxResponseBytes)
-	} else if err == nil && length > e.maxResponseBytes {
-		err = ErrResponseLimit
-	}
+	err = response.readBody(reply, progressReader{reply.Body, e}, e.maxResponseBytes)
 	if err == nil && reply.StatusCode == http.StatusOK {
 		return response, nil
 	}

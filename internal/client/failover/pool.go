@@ -34,6 +34,8 @@ type Config struct {
 	// MaxAttempts is the default of Request.MaxAttempts.
 	MaxAttempts int
 	Transport   http.RoundTripper
+	// AcceptsCompression asks the replicas to compress their responses.
+	AcceptsCompression bool
 	// OnFailure, unless nil, is called for each failed attempt.
 	OnFailure func(*Failure)
 	// Random, unless nil, replaces rand.Float64.

@@ -29,6 +29,10 @@ const ContentType = "application/octet-stream"
 // unknown parameters, which are for load balancers.
 const DeclinableParameter = "declinable"
 
+// CompressParameter in the query string asks a replica to compress a proof with gzip, if Accept-Encoding allows that too.
+// The header alone is not enough, because most HTTP clients send it unasked.
+const CompressParameter = "compress"
+
 // TimeoutParameter in the query string of a WriteRequest gives the milliseconds until the client's call times out.
 // The leader drops the writes that it has not proposed by then.
 const TimeoutParameter = "timeout"

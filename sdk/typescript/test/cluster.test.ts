@@ -971,6 +971,28 @@ test("a refresh and a next page leave out what the client holds, within the limi
   }
 });
 
+test("a client gets compressed answers only if it asks for them", async () => {
+  const posts = Array.from({ length: 20 }, (_, index) =>
+    putPost({ id: `zipped${index}`, owner: "zipped", topic: "zipped", text: `${index} ${"text ".repeat(40)}` }),
+  );
+  const session = openClient().createSession();
+  await session.write(admin, posts);
+  const expected = await readFeed(session, { topic: "zipped" });
+  for (const compressResponses of [false, true]) {
+    const encodings = new Set<string | null>();
+    const client = openClient({
+      compressResponses,
+      fetch: async (url, init) => {
+        const response = await fetch(url, init);
+        encodings.add(response.headers.get("content-encoding"));
+        return response;
+      },
+    });
+    const feed = await readFeed(client.getSnapshot(expected.height), { topic: "zipped" });
+    assert.deepEqual([feed.posts, encodings.has("gzip")], [expected.posts, compressResponses]);
+  }
+});
+
 test("a verified root is reused while it is fresh, and a snapshot stays at its height", async () => {
   // A nonce exchange verifies a newer root, so it must not happen in the background.
   const client = openClient({ maxAgeMs: 60_000, distrustWallClock: true });

@@ -45,12 +45,14 @@ export class Connection {
     });
     this.clock = options.clock ?? SYSTEM_CLOCK;
     this.time = new TimeEstimator(this.clock, options.trustWallClock, options.getUptimeMs);
+    const fetch = options.fetch ?? selectFetch();
     this.pool = new EndpointPool({
       ...this.limits,
       endpoints: resolveEndpoints(options.endpoints ?? manifest.endpoints ?? [], options.endpointOrder),
       minReadHedgeDelayMs: MIN_READ_HEDGE_DELAY_MS,
       maxConnections: BROWSER_CONNECTION_COUNT,
-      fetch: options.fetch ?? selectFetch(),
+      // Each URL has a query string. The runtime sets Accept-Encoding and decompresses, and `readBody` limits the result.
+      fetch: options.compressResponses ? (url, init) => fetch(`${url}&compress`, init) : fetch,
       onFailure: options.onFailure,
     });
     this.clockChecker = new ClockChecker(this);

@@ -59,6 +59,12 @@ export interface ClientOptions {
    * client holds, and the response leaves that out. The default is 8 MiB, and 0 turns this off.
    */
   readonly proofCacheBytes?: number;
+  /**
+   * Asks the replicas to compress their answers, which makes a feed of English text a third smaller. It is off because that takes
+   * a replica about four times the CPU of the feed. Turn it on for a slow or metered link, such as a phone's. It has no effect
+   * where `fetch` cannot stream, as in React Native. See journal/response-compression.md.
+   */
+  readonly compressResponses?: boolean;
   /** The text of `Session.fetchSchema` that the app has stored. The first response omits it if its hash matches. */
   readonly expectedSchema?: string;
   readonly crypto?: Partial<CryptoProvider>;
