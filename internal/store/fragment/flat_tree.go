@@ -31,8 +31,7 @@ type FlatTree struct {
 	Entries     []FlatEntry
 	GroupHashes []trie.Hash
 
-	builder   *Builder
-	scheduler nodehash.Scheduler
+	builder *Builder
 	// children has those of each branch, and hashes those of the nodes that ComputeDigest has visited, by flatNode.
 	children  [][2]flatNode
 	hashes    []trie.Hash
@@ -41,6 +40,7 @@ type FlatTree struct {
 	root      flatSpan
 	// builtCount is the number of fragments that Build has written.
 	builtCount int
+	path       flatPath
 }
 
 // flatNode numbers the nodes from left to right: entry i is 2i, and the branch between the entries i and i+1 is 2i+1.
@@ -118,7 +118,8 @@ func (t *FlatTree) linkBranches() {
 	t.root = flatSpan{children[count-1][1], 0, count}
 }
 
-// ComputeDigest returns the digest of the entries, with the settings of builder, which Build then uses too.
+// ComputeDigest returns the digest of the entries, with the settings of builder, which Build then uses too. It uses no known hash
+// unless builder.AllowsSparse.
 func (t *FlatTree) ComputeDigest(builder *Builder) trie.Digest {
 	t.builder = builder
 	t.linkBranches()
@@ -126,7 +127,7 @@ func (t *FlatTree) ComputeDigest(builder *Builder) trie.Digest {
 	t.fragments = t.fragments[:0]
 	var root nodehash.Operand
 	t.scheduleHash(t.root, nil, &root)
-	t.scheduler.Flush(builder.Kind)
+	t.builder.Scheduler.Flush(builder.Kind)
 	return trie.Digest{Hash: *root.Hash, Aggregate: root.Aggregate}
 }
 
@@ -140,16 +141,16 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 	result.Hash = &t.hashes[s.node]
 	result.Count = uint64(count)
 	first := &t.Entries[s.start]
-	if count == 1 {
-		key, value := t.GetEntry(s.start)
-		result.Sum = trie.GetLeafAggregate(b.Kind, key).Sum
-		result.Level = t.scheduler.AddEntry(result.Hash, key, value)
-		return
-	}
-	if isKnown := int(first.GroupCount) == count; isKnown && owner != nil && owner.isSparse {
+	if isKnown := int(first.GroupCount) == count; isKnown && owner != nil && (owner.isSparse || count == 1 && b.AllowsSparse) {
 		nodehash.CopyHash(result.Hash, &t.GroupHashes[first.GroupIndex])
 		result.Sum = t.sumWeights(s)
 		result.Level = 0
+		return
+	}
+	if count == 1 {
+		key, value := t.GetEntry(s.start)
+		result.Sum = trie.GetLeafAggregate(b.Kind, key).Sum
+		result.Level = t.builder.Scheduler.AddEntry(result.Hash, key, value)
 		return
 	}
 	var leftDigest, rightDigest nodehash.Operand
@@ -160,7 +161,7 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 		owner.hashMasks[0] |= uint64(left.node&1)<<((left.node.getIndex()-owner.start)&63) | uint64(right.node&1)<<((right.node.getIndex()-owner.start)&63)
 	}
 	result.Sum = leftDigest.Sum + rightDigest.Sum
-	result.Level = t.scheduler.AddInner(result.Hash, t.Data[first.Offset:], int(t.Entries[right.start].Bit), &leftDigest, &rightDigest)
+	result.Level = t.builder.Scheduler.AddInner(result.Hash, t.Data[first.Offset:], int(t.Entries[right.start].Bit), &leftDigest, &rightDigest)
 }
 
 func (t *FlatTree) scheduleFragment(s flatSpan, result *nodehash.Operand) {

@@ -8,7 +8,11 @@ import (
 // MaxGroupCount is the number of entries of the largest Group that has a hash.
 const MaxGroupCount = sparseGroupCount
 
-// Group is consecutive entries of a leaf. If Hash is set, they are a subtree inside which a sparse fragment stores no hash.
+// minHashedValueBytes is the length of the shortest value whose entry is a Group with a hash. Such an entry is never small.
+const minHashedValueBytes = 96
+
+// Group is consecutive entries of a leaf. If Hash is set, they are one long entry, or a subtree of several short ones inside which a
+// sparse fragment stores no hash.
 type Group struct {
 	EntryCount int
 	Hash       *trie.Hash
@@ -26,12 +30,22 @@ func AppendGroups(destination []Group, subtree node.Reference) []Group {
 	}
 	f := Get(subtree)
 	if !hasShortEntries(f.CountItems(), f.CountBytes()) {
-		return append(destination, Group{EntryCount: f.CountItems()})
+		for index := range f.CountItems() {
+			group := Group{EntryCount: 1}
+			if _, value := f.GetEntry(index); len(value) >= minHashedValueBytes {
+				group.Hash = f.FindHash(Position(index) | itemFlag)
+			}
+			destination = append(destination, group)
+		}
+		return destination
 	}
 	return f.appendGroups(destination, f.getRootSpan())
 }
 
 func (f *Fragment) appendGroups(destination []Group, s span) []Group {
+	if s.countItems() == 1 {
+		return append(destination, Group{EntryCount: 1})
+	}
 	if s.countItems() <= MaxGroupCount {
 		return append(destination, Group{s.countItems(), f.FindHash(s.position)})
 	}

@@ -62,7 +62,7 @@ func openDataset(b *testing.B) *store.Store {
 }
 
 func appendLeaves(leaves [][]trie.Leaf, entries []trie.Leaf) [][]trie.Leaf {
-	if node.GetDefaultLimits().Leaf.CanHold(entries) {
+	if (node.SizeLimit{EntryCount: 128, ByteCount: 8 << 10}).CanHold(entries) {
 		return append(leaves, entries)
 	}
 	_, split := node.FindSplit(entries)
@@ -138,6 +138,30 @@ func benchmarkTree(b *testing.B, name string, kind trie.Kind, leaves [][]trie.Le
 			for index := 0; b.Loop(); index++ {
 				allocator.wordCount = 0
 				if _, err := decoder.DecodeLeaf(editedStubs[index%len(records)], records[index%len(records)], &builder); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+		b.Run(fmt.Sprint("path/edits=", editCount), func(b *testing.B) {
+			var decoder leaf.PathDecoder
+			allocator := new(reusingAllocator)
+			builder.Allocator = allocator
+			defer decoder.Reset(&builder)
+			for index, pendingCount := 0, 0; b.Loop(); index++ {
+				stub := editedStubs[index%len(records)]
+				isAdded, err := decoder.AddPath(stub, records[index%len(records)], stub.GetLabel().Key, &builder)
+				if isAdded {
+					pendingCount++
+				}
+				if pendingCount == leaf.MaxPendingPathCount {
+					for pendingIndex := 0; pendingIndex < pendingCount && err == nil; pendingIndex++ {
+						_, err = decoder.BuildPath(pendingIndex, &builder)
+					}
+					decoder.Reset(&builder)
+					allocator.wordCount = 0
+					pendingCount = 0
+				}
+				if err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -41,6 +41,10 @@ type entryMerger struct {
 	// groups is the record's groups from the entry at groupOrdinal on, and groupIndex that of their first hash.
 	groups                   []byte
 	groupOrdinal, groupIndex int
+
+	// defersValues moves the value of each unchanged entry that has its own hash from tree.Data to deferredValues.
+	defersValues   bool
+	deferredValues []deferredValue
 }
 
 // merge sets m.tree to at most maxCount entries of maxBytes. A group keeps its hash if delta changes nothing inside it.
@@ -119,11 +123,30 @@ func (m *entryMerger) applyOperation(editType EditType, patch []byte) error {
 func (m *entryMerger) copyEntries(count int) error {
 	startOrdinal, startIndex := m.ordinal, len(m.tree.Entries)
 	for m.ordinal-startOrdinal < count && m.offset < len(m.list) {
-		if err := m.copyEntry(); err != nil {
+		m.passGroups(startOrdinal, startIndex)
+		value, err := m.readEntry()
+		if err == nil {
+			err = m.startEntry(m.recordKey)
+		}
+		if err != nil {
+			return err
+		}
+		if m.defersValues && len(m.groups) > 0 && m.groups[0] == hashedGroupFlag|1 {
+			m.deferredValues = append(m.deferredValues, deferredValue{len(m.tree.Entries) - 1, value})
+			continue
+		}
+		if err := m.appendStoredValue(value); err != nil {
 			return err
 		}
 		m.copyShortEntries(count - (m.ordinal - startOrdinal))
 	}
+	m.passGroups(startOrdinal, startIndex)
+	return nil
+}
+
+// passGroups passes the groups that end by m.ordinal. The entries from startOrdinal on are unchanged, and start at startIndex of
+// the tree, so their groups keep their hashes.
+func (m *entryMerger) passGroups(startOrdinal, startIndex int) {
 	for ; len(m.groups) > 0; m.groups = m.groups[1:] {
 		entryCount, hasHash := parseGroup(m.groups[0])
 		if m.groupOrdinal+entryCount > m.ordinal {
@@ -138,10 +161,9 @@ func (m *entryMerger) copyEntries(count int) error {
 			m.groupIndex++
 		}
 	}
-	return nil
 }
 
-// copyShortEntries is up to count calls of copyEntry, directly after one. It stops at the first entry that has a long part, a
+// copyShortEntries copies up to count entries, directly after one. It stops at the first entry that has a long part, a
 // number of several bytes or an error, and near the end of the list.
 func (m *entryMerger) copyShortEntries(count int) {
 	list, offset, keyBytes, valueBytes := m.list, m.offset, m.lengths.keyBytes, m.lengths.valueBytes
@@ -196,14 +218,8 @@ func copyWords(target []byte, targetOffset int, source []byte, sourceOffset, byt
 	}
 }
 
-func (m *entryMerger) copyEntry() error {
-	value, err := m.readEntry()
-	if err == nil {
-		err = m.startEntry(m.recordKey)
-	}
-	if err != nil {
-		return err
-	}
+// appendStoredValue appends a value of a record as a trie.Value.
+func (m *entryMerger) appendStoredValue(value []byte) error {
 	// The parts from copiedOffset on are as in a trie.Value.
 	copiedOffset := 0
 	for offset := 0; offset < len(value); {

@@ -34,6 +34,7 @@ type fixture struct {
 	record, delta []byte
 	allocator     countingAllocator
 	decoder       Decoder
+	paths         PathDecoder
 }
 
 func newFixture(kind trie.Kind, entries []trie.Leaf) *fixture {
@@ -75,9 +76,10 @@ func isSameSubtree(a, b node.Reference) bool {
 	return x.Header == y.Header && isSameSubtree(x.Children[0].Load(), y.Children[0].Load()) && isSameSubtree(x.Children[1].Load(), y.Children[1].Load())
 }
 
-// decodeEntries fails the test unless DecodeEntries gives f.entries or ErrCorrupt. DecodeLeaf must not panic, whatever it gives.
+// decodeEntries fails the test unless DecodeEntries gives f.entries or ErrCorrupt. A load must not panic, whatever it gives.
 func (f *fixture) decodeEntries(t *testing.T, stub *node.Stub, record []byte) error {
 	t.Helper()
+	_, _ = f.buildPath(stub, record, f.entries[0].Key)
 	_, loadErr := f.decoder.DecodeLeaf(stub, record, f.newBuilder())
 	entries, err := f.decoder.DecodeEntries(stub, record, f.kind)
 	if err != nil && !errors.Is(err, segment.ErrCorrupt) || err == nil && (loadErr != nil || !slices.EqualFunc(entries, f.entries, isSameEntry)) {
@@ -89,6 +91,7 @@ func (f *fixture) decodeEntries(t *testing.T, stub *node.Stub, record []byte) er
 // decode fails the test unless record gives f.entries, or ErrCorrupt with nothing allocated.
 func (f *fixture) decode(t *testing.T, stub *node.Stub, record []byte) error {
 	t.Helper()
+	_, _ = f.decodePath(t, stub, record, f.entries[len(f.entries)/2].Key)
 	blockCount := f.allocator.blockCount
 	subtree, err := f.decoder.DecodeLeaf(stub, record, f.newBuilder())
 	if err != nil {
@@ -109,6 +112,60 @@ func (f *fixture) decode(t *testing.T, stub *node.Stub, record []byte) error {
 		t.Fatalf("DecodeEntries returned %d entries (%v), expected the %d of the model", len(entries), err, len(f.entries))
 	}
 	return nil
+}
+
+// buildPath returns the pruned leaf for key, or 0. Another path is pending beside it.
+func (f *fixture) buildPath(stub *node.Stub, record, key []byte) (node.Reference, error) {
+	builder := f.newBuilder()
+	defer f.paths.Reset(builder)
+	if isAdded, err := f.paths.AddPath(stub, record, key, builder); !isAdded {
+		return 0, err
+	}
+	_, _ = f.paths.AddPath(stub, record, nil, builder)
+	return f.paths.BuildPath(0, builder)
+}
+
+// decodePath fails the test unless record gives no pruned leaf, a valid one that covers key, or ErrCorrupt with nothing allocated.
+func (f *fixture) decodePath(t *testing.T, stub *node.Stub, record, key []byte) (hasPath bool, err error) {
+	t.Helper()
+	blockCount := f.allocator.blockCount
+	pruned, err := f.buildPath(stub, record, key)
+	if pruned == 0 {
+		if err != nil && !errors.Is(err, segment.ErrCorrupt) || f.allocator.blockCount != blockCount {
+			t.Fatalf("error is %v after %d allocations, expected nil or ErrCorrupt after none", err, f.allocator.blockCount-blockCount)
+		}
+		return false, err
+	}
+	checked := f.newStub(nil)
+	checked.SetLocation(1)
+	checked.Subtree.Store(f.newBuilder().BuildSubtree(f.entries))
+	checked.Pruned.Store(pruned)
+	if _, err := nodetest.CheckTree(node.Root{Reference: checked.GetReference(), Kind: f.kind, ByteCount: uint64(checked.ByteCount)}, nil); err != nil {
+		t.Fatal(err)
+	}
+	if _, isCovered := fragment.Get(pruned).FindEntry(key); !isCovered {
+		t.Fatalf("the pruned leaf does not cover key %x", key)
+	}
+	return true, nil
+}
+
+func TestPathEqualsModel(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		f, universe := generateFixture(random, []int{4, 30, 150}[seed%3])
+		for range 12 {
+			key := universe[random.IntN(len(universe))].Key
+			if random.IntN(4) == 0 {
+				key = key[:random.IntN(len(key))]
+			}
+			stub := f.newStub(f.delta)
+			expected := len(f.entries) > 1 && stub.ByteCount <= fragment.MaxDataBytes
+			if hasPath, err := f.decodePath(t, stub, f.record, key); err != nil || hasPath != expected {
+				t.Fatalf("seed %d: the record gave a path: %t (%v), expected %t", seed, hasPath, err, expected)
+			}
+			f.editRandomly(random, universe, 1+random.IntN(12))
+		}
+	}
 }
 
 func (f *fixture) requireDecoding(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package leaf encodes the record of a leaf on disk, and the delta that a stub keeps of the changes since that record.
 //
-// A record holds the hashes of groups of short entries and those of long parts. A load hashes what the delta has changed and
+// A record holds the hashes of groups of short entries, of long entries and of long parts. A load hashes what the delta has changed and
 // all above the groups, and compares the result with the stub. So the checksum of a record's frame detects damage to it, and
 // the stub a wrong record or delta. See journal/leaf-records.md.
 package leaf
@@ -145,22 +145,17 @@ func (e *Encoder) EncodeRecord(destination []byte, tree string, subtree node.Ref
 	return append(destination[:listOffset], e.compressed...)
 }
 
-// isHashStored is false for a single entry, whose hash no sparse fragment has.
-func isHashStored(group fragment.Group) bool {
-	return group.Hash != nil && group.EntryCount > 1
-}
-
 func (e *Encoder) appendGroups(destination []byte, subtree node.Reference) []byte {
 	e.groups = fragment.AppendGroups(e.groups[:0], subtree)
 	defer clear(e.groups)
 	destination = binary.AppendUvarint(destination, uint64(len(e.groups)))
 	for _, group := range e.groups {
-		if destination = append(destination, byte(group.EntryCount)); isHashStored(group) {
+		if destination = append(destination, byte(group.EntryCount)); group.Hash != nil {
 			destination[len(destination)-1] |= hashedGroupFlag
 		}
 	}
 	for _, group := range e.groups {
-		if isHashStored(group) {
+		if group.Hash != nil {
 			destination = append(destination, group.Hash[:]...)
 		}
 	}
