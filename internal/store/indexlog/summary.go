@@ -1,13 +1,11 @@
 package indexlog
 
 import (
-	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/node"
-	"github.com/proofjoin/proofjoin/internal/store/segment"
-	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // summary is what a later checkpoint must know of a saved partition, so that it can refer to the unchanged stubs without visiting them.
@@ -51,12 +49,36 @@ type savedNode struct {
 // fingerprintSeed is secret, so that no client can give two subtrees the same fingerprint.
 var fingerprintSeed = maphash.MakeSeed()
 
-// computeFingerprint omits a stub's delta: any delta that leads from the same record to the same hash will do. An inner node has location 0.
-func computeFingerprint(header *node.Header, location segment.Location) uint64 {
-	var identity [trie.HashBytes + 8]byte
-	binary.LittleEndian.PutUint64(identity[copy(identity[:], header.Hash[:]):], uint64(location))
-	return maphash.Bytes(fingerprintSeed, identity[:])
+// computeFingerprint omits a stub's location and delta: any record and delta that lead to the same hash will do.
+func computeFingerprint(header *node.Header) uint64 {
+	return maphash.Comparable(fingerprintSeed, header.Hash)
 }
+
+// nodeTable finds the nodes of a summary by their fingerprints, with linear probing.
+type nodeTable struct {
+	fingerprints []uint64
+	// slots has an index into fingerprints plus 1, or 0. Its length is a power of two.
+	slots []uint16
+}
+
+func (t *nodeTable) reset(fingerprints []uint64) {
+	t.fingerprints = fingerprints
+	t.slots = append(t.slots[:0], make([]uint16, 4<<bits.Len(uint(len(fingerprints))))...)
+	for index, fingerprint := range fingerprints {
+		*t.findSlot(fingerprint) = uint16(index + 1)
+	}
+}
+
+func (t *nodeTable) findSlot(fingerprint uint64) *uint16 {
+	for position := fingerprint; ; position++ {
+		if slot := &t.slots[position&uint64(len(t.slots)-1)]; *slot == 0 || t.fingerprints[*slot-1] == fingerprint {
+			return slot
+		}
+	}
+}
+
+// findIndex returns the index of fingerprint, or -1.
+func (t *nodeTable) findIndex(fingerprint uint64) int { return int(*t.findSlot(fingerprint)) - 1 }
 
 func (s *summary) reset() {
 	*s = summary{s.stubFingerprints[:0], s.stubs[:0], s.nodeFingerprints[:0], s.nodes[:0]}
@@ -74,7 +96,7 @@ func (s *summary) addStub(fingerprint uint64, stub savedStub) {
 // addNode adds inner, which is above the stubs from start on, unless those are few.
 func (s *summary) addNode(inner *node.Inner, start int, byteCount uint64) {
 	if len(s.stubs)-start >= minNodeStubCount {
-		s.nodeFingerprints = append(s.nodeFingerprints, computeFingerprint(&inner.Header, 0))
+		s.nodeFingerprints = append(s.nodeFingerprints, computeFingerprint(&inner.Header))
 		s.nodes = append(s.nodes, savedNode{int32(start), int32(len(s.stubs)), byteCount})
 	}
 }
@@ -104,7 +126,7 @@ func (p *Partition) Summarize(subtree node.Reference, leaves []Leaf) {
 		start := len(built.stubs)
 		if subtree.GetType() == node.StubType {
 			leaf := &leaves[start]
-			built.addStub(computeFingerprint(subtree.GetHeader(), leaf.Location), newSavedStub(leaf.Location.GetSegment(), leaf.origin))
+			built.addStub(computeFingerprint(subtree.GetHeader()), newSavedStub(leaf.Location.GetSegment(), leaf.origin))
 			return leaf.ByteCount
 		}
 		inner := subtree.GetInner()

@@ -21,7 +21,9 @@ type Writer struct {
 
 	encoder recordEncoder
 	summary summary
-	id      []byte
+	// baseNodes has those of partitionPass.base.
+	baseNodes nodeTable
+	id        []byte
 	// levels and lines are the buffers of prefetchChanges.
 	levels [2][]node.Reference
 	lines  []slab.Address
@@ -97,15 +99,21 @@ type partitionPass struct {
 
 	// nextOrdinal follows the last stub that was found in base. Unchanged stubs keep their order, so a search starts there.
 	nextOrdinal int
-	byteCount   uint64
-	err         error
+	// missCount is the number of stubs that base lacks since that one.
+	missCount int
+	// mayLackStubs is false if a run can stand for any stubs of base.
+	mayLackStubs bool
+	byteCount    uint64
+	err          error
 }
 
 // encode returns the record of subtree, which is valid until the next call.
 func (p *partitionPass) encode(subtree node.Reference) ([]byte, error) {
 	p.writer.encoder.reset()
 	p.writer.summary.reset()
-	p.nextOrdinal = 0
+	p.writer.baseNodes.reset(p.base.nodeFingerprints)
+	p.nextOrdinal, p.missCount = 0, 0
+	p.mayLackStubs = p.consolidates || p.differ.hasObsoleteLeaf(p.base.stubs)
 	p.prefetchChanges(subtree)
 	p.byteCount = p.addSubtree(subtree)
 	return p.writer.encoder.finish(), p.err
@@ -120,9 +128,7 @@ func (p *partitionPass) prefetchChanges(subtree node.Reference) {
 		next = next[:0]
 		w.lines = w.lines[:0]
 		for _, reference := range level {
-			if reference.GetType() == node.StubType {
-				w.lines = append(w.lines, slab.Address(reference)+slab.Address(node.InnerBytes)) // The rest of the stub.
-			} else if inner := reference.GetInner(); p.findNode(inner) < 0 {
+			if inner := reference.GetInner(); reference.GetType() == node.InnerType && p.findNode(inner) < 0 {
 				left, right := inner.Children[0].Load(), inner.Children[1].Load()
 				next = append(next, left, right)
 				w.lines = append(w.lines, slab.Address(left), slab.Address(right))
@@ -167,7 +173,7 @@ func (p *partitionPass) findNode(inner *node.Inner) int {
 	if len(p.base.nodes) == 0 {
 		return -1
 	}
-	index := slices.Index(p.base.nodeFingerprints, computeFingerprint(&inner.Header, 0))
+	index := p.writer.baseNodes.findIndex(computeFingerprint(&inner.Header))
 	if index < 0 || !p.canCopy(p.base.stubs[p.base.nodes[index].start:p.base.nodes[index].end]) {
 		return -1
 	}
@@ -175,12 +181,13 @@ func (p *partitionPass) findNode(inner *node.Inner) int {
 }
 
 func (p *partitionPass) canCopy(stubs []savedStub) bool {
-	return !p.differ.hasObsoleteLeaf(stubs) && (!p.consolidates || !slices.ContainsFunc(stubs, savedStub.lacksOrigin))
+	return !p.mayLackStubs || !p.differ.hasObsoleteLeaf(stubs) && (!p.consolidates || !slices.ContainsFunc(stubs, savedStub.lacksOrigin))
 }
 
 // addRun encodes the stubs of base from start to end, exclusive.
 func (p *partitionPass) addRun(start, end int) {
 	p.nextOrdinal = end
+	p.missCount = 0
 	if !p.consolidates {
 		p.writer.encoder.addRun(start, end-start)
 		return
@@ -195,15 +202,19 @@ func (p *partitionPass) addStub(stub *node.Stub) {
 		return
 	}
 	w := p.writer
-	var location segment.Location
-	location, p.err = p.getLocation(stub)
-	fingerprint := computeFingerprint(&stub.Header, location)
-	offset := slices.Index(p.base.stubFingerprints[p.nextOrdinal:], fingerprint)
+	// Each missed stub has replaced about one of base. After the deletion of many leaves, the next unchanged node finds the position.
+	candidates := p.base.stubFingerprints[p.nextOrdinal:]
+	fingerprint := computeFingerprint(&stub.Header)
+	offset := slices.Index(candidates[:min(len(candidates), 2*p.missCount+2*minNodeStubCount)], fingerprint)
 	if ordinal := p.nextOrdinal + offset; offset >= 0 && p.canCopy(p.base.stubs[ordinal:][:1]) {
 		w.summary.addStub(fingerprint, p.base.stubs[ordinal])
 		p.addRun(ordinal, ordinal+1)
 		return
 	}
+	slab.PrefetchRange(slab.GetAddress(stub), stub.GetAllocatedBytes())
+	p.missCount++
+	var location segment.Location
+	location, p.err = p.getLocation(stub)
 	origin := noOrigin
 	if len(p.base.stubs) == 0 {
 		origin = len(w.summary.stubs)
