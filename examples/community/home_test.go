@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	pj "github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/proofjointest"
@@ -14,6 +15,9 @@ const (
 	postsPerAuthor = 3
 	// The viewer "few" follows one in followStride authors, and the viewer "all" follows each.
 	followStride = 10
+	// maxPollBytes is a quarter of the proof of a poll of "few" without activity sets.
+	maxPollBytes    = 30_000
+	activitySetSpan = (1 << 20) * time.Microsecond
 )
 
 // timeline writes posts whose ids grow with their time.
@@ -91,6 +95,10 @@ func TestHomeTimelineOnRunningCluster(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer uncached.Close()
+		// All authors posted within a few seconds, so the polls start in a later activity set, as they would in an app.
+		time.Sleep(activitySetSpan)
+		newest, _ := l.newPost(getAuthor(0), nil)
+		l.writeAll([]pj.Operation{newest})
 		first, _ := l.readHome(l.Session, "few", "")
 		for _, otherPostCount := range []int{0, 50, 200} {
 			operations = nil
@@ -102,8 +110,8 @@ func TestHomeTimelineOnRunningCluster(t *testing.T) {
 			poll, ids := l.readHome(l.Session, "few", first.PreviousCursor())
 			whole, _ := l.readHome(uncached.NewSession(), "few", first.PreviousCursor())
 			t.Logf("after %d posts: the request has %d bytes, the response %d, and a whole proof %d", otherPostCount, poll.RequestBytes, poll.ResponseBytes, whole.ResponseBytes)
-			if len(ids) > 0 || 2*(poll.RequestBytes+poll.ResponseBytes) > whole.ResponseBytes {
-				t.Errorf("after %d posts, the poll has the rows %v; expected none, in half the bytes of a whole proof", otherPostCount, ids)
+			if len(ids) > 0 || 2*poll.ResponseBytes > whole.ResponseBytes || max(poll.RequestBytes+poll.ResponseBytes, whole.ResponseBytes) > maxPollBytes {
+				t.Errorf("after %d posts, the poll has the rows %v; expected none, in half the bytes of a whole proof, and each in at most %d bytes", otherPostCount, ids, maxPollBytes)
 			}
 		}
 		put, id := l.newPost(getAuthor(followStride), nil)

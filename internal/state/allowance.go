@@ -72,6 +72,9 @@ func estimateChange(c *schema.Collection, operation *write.Operation) int {
 		if ticks += estimateEntries(entryCount, bodyBytes); index.Unique {
 			ticks += entryCount * (claimTicks + 2*WorkUnitBytes)
 		}
+		if index.HasActivitySets {
+			ticks += estimateRead() + estimateEntries(1, 0)
+		}
 		if entryCount > assumedElementCount {
 			ticks += entryCount * entryTicks // The stored array may have as many other elements.
 		}

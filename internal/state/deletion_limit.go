@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/verify/activity"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -36,6 +37,11 @@ func CheckDeletionWork(previous, next *schema.Schema) error {
 // GetMaxDeletionBytes bounds the work of a write that deletes one document of c.
 func GetMaxDeletionBytes(c *schema.Collection) int {
 	workBytes := maxFixedWriteBytes + getMaxRewriteBytes(c)
+	for _, index := range c.Indexes {
+		if index.HasActivitySets {
+			workBytes += 2 * activity.MaxSetBytes
+		}
+	}
 	for _, p := range c.Pins {
 		// The next referrer of the document's target takes its position.
 		workBytes += countPaths(p) * getMaxPinChangeBytes(c)

@@ -66,7 +66,7 @@ func TestMeteredSchemaChangesHaveEqualWorkOnEachReplica(t *testing.T) {
 	for seed := range *seedCount / 20 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 7))}
+			g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), hasActivitySets: seed%2 == 1}
 			genesis, err := g.drawSchema()
 			if err != nil {
 				t.Fatal(err)
@@ -102,7 +102,10 @@ func TestMeteredAccountDeletionsHaveEqualWorkOnEachReplica(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := &generator{Rand: rand.New(rand.NewPCG(uint64(seed), 8)), userCount: userCount, postCount: 40}
-			s := drawSchema(t, g.Rand)
+			s, err := schema.Compile(addActivitySets(drawSchema(t, g.Rand)))
+			if err != nil {
+				t.Fatal(err)
+			}
 			var accounts []schema.Document
 			for index := range userCount {
 				accounts = append(accounts, (&write.Account{Owner: fmt.Sprint("u", index), Keys: derivePublicKeys("u")}).Encode(s))

@@ -10,8 +10,8 @@ import (
 
 // prepareChangeWithoutRevision is prepareSchemaChange up to RulesVersion3. It replays their logs, so it must not change.
 func prepareChangeWithoutRevision(rules RulesVersion, current *catalog.Catalog, operation *write.Operation) (*catalog.Catalog, error) {
-	if catalog.HasRevisionKey(operation.Body) {
-		return nil, fmt.Errorf(`%w: rules version %d has no "revision"`, schema.ErrInvalidSchema, rules)
+	if path := catalog.FindVersion4Key(operation.Body); path != "" {
+		return nil, fmt.Errorf(`%w: rules version %d has no %q`, schema.ErrInvalidSchema, rules, path)
 	}
 	parse, change := schema.Parse, current.ChangeUnderVersion3
 	switch rules {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
@@ -12,7 +13,11 @@ import (
 type schemaGenerator struct {
 	*rand.Rand
 	collectionCount int
+	// hasActivitySets adds the field blockTimeField, indexes with activity sets and imports. The recorded roots of earlier rules have none.
+	hasActivitySets bool
 }
+
+const blockTimeField = "created_at"
 
 func drawElement[T any](random *rand.Rand, elements []T) *T {
 	if len(elements) == 0 {
@@ -46,6 +51,9 @@ func (g *schemaGenerator) addCollection(definition *schema.Definition, _ *schema
 	})
 	c := &definition.Collections[len(definition.Collections)-1]
 	c.Fields = []schema.FieldDefinition{{Name: "id", Type: "string", MaxBytes: 4, References: drawElement(g.Rand, definition.Collections).Name}, {Name: "time", Type: "int"}}
+	if g.hasActivitySets {
+		c.Fields = append(c.Fields, schema.FieldDefinition{Name: blockTimeField, Type: "timestamp", BlockTime: true})
+	}
 	for range 4 {
 		field := g.drawField(definition)
 		if field.Optional = g.IntN(3) == 0; !slices.ContainsFunc(c.Fields, func(other schema.FieldDefinition) bool { return other.Name == field.Name }) {
@@ -84,6 +92,9 @@ func (g *schemaGenerator) setIndex(_ *schema.Definition, c *schema.CollectionDef
 	case 1, 2:
 		index.Fields = append(index.Fields, "time")
 	}
+	if g.hasActivitySets && g.drawFlag() {
+		index.Fields, index.Unique, index.ActivitySets = append(index.Fields[:1+g.IntN(len(index.Fields))], blockTimeField), false, g.IntN(4) > 0
+	}
 	if g.IntN(8) == 0 {
 		index.Sum = drawElement(g.Rand, c.Fields).Name
 	}
@@ -95,7 +106,11 @@ func (g *schemaGenerator) setIndex(_ *schema.Definition, c *schema.CollectionDef
 
 func (g *schemaGenerator) toggleIndexOption(_ *schema.Definition, c *schema.CollectionDefinition) {
 	index := drawElement(g.Rand, c.Indexes)
-	option := *drawElement(g.Rand, []*bool{&index.Unique, &index.Unique, &index.Sparse, &index.Countable})
+	options := []*bool{&index.Unique, &index.Unique, &index.Sparse, &index.Countable}
+	if g.hasActivitySets {
+		options = append(options, &index.ActivitySets, &index.ActivitySets, &index.ActivitySets)
+	}
+	option := *drawElement(g.Rand, options)
 	*option = !*option
 }
 
@@ -224,6 +239,8 @@ func (g *schemaGenerator) drawFields(c *schema.Collection, isPartial bool) field
 		case field.BodyIndex >= 0 && (field.Optional && g.IntN(4) == 0 || isPartial && g.drawFlag()):
 		case field.Type == schema.Int:
 			content[field.Name] = g.Int64N(min(field.Max, 1000) + 1)
+		case field.Type == schema.Timestamp:
+			content[field.Name] = time.UnixMilli(g.Int64N(6000) - 3000)
 		case field.Type == schema.StringArray:
 			content[field.Name] = []string{drawKey(), drawKey()}[:g.IntN(3)]
 		case field.MaxBytes >= 40:

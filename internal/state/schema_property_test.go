@@ -49,11 +49,15 @@ func (h *changeHistory) drawDocumentWrite() drawnWrite {
 	}
 	c := *drawElement(g.Rand, slices.DeleteFunc(slices.Clone(s.Collections), func(c *schema.Collection) bool { return c.Name[0] == '$' }))
 	kind := *drawElement(g.Rand, []write.Kind{write.Put, write.Put, write.Put, write.Put, write.Update, write.Delete})
+	if g.hasActivitySets && kind == write.Put && g.drawFlag() {
+		kind = write.Import
+	}
 	content := g.drawFields(c, kind == write.Update)
 	document, _, err := c.EncodePartial(content)
 	if err != nil {
 		h.Fatal(err)
 	}
+	delete(content, blockTimeField) // TestRootEqualsNaiveRebuildAfterEachBlock models block times.
 	return drawnWrite{h.signWrite("admin", write.Operation{Kind: kind, Collection: c.Name, Key: document.Key, Body: document.Body}), c.Name, content, s.Hash == h.current.Public.Hash}
 }
 
@@ -170,6 +174,7 @@ func (h *changeHistory) checkState() {
 		if err != nil || isFinished && string(h.encodeDocument(record.Collection, record.Fields).Body) != string(document.Body) {
 			h.Fatalf("height %d: body %q has a dropped field, or the error %v", h.height, document.Body, err)
 		}
+		delete(record.Fields, blockTimeField)
 		actual[document.Collection][record.Fields["id"].(string)] = record.Fields
 	}
 	if fmt.Sprint(h.documents) != fmt.Sprint(actual) {
@@ -218,8 +223,8 @@ func (h *changeHistory) executeAndCheck(changeCount int) {
 	h.checkState()
 }
 
-func runChangeHistory(t *testing.T, seed int) (events map[string]bool) {
-	g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 1))}
+func runChangeHistory(t *testing.T, seed int, hasActivitySets bool) (events map[string]bool) {
+	g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), hasActivitySets: hasActivitySets}
 	genesis, err := g.drawSchema()
 	if err != nil {
 		t.Fatal(err)
@@ -280,7 +285,7 @@ func TestSchemaChangesUnderWritesKeepThePublicTreesExact(t *testing.T) {
 	for seed := range *seedCount / 8 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			for event, hasOccurred := range runChangeHistory(t, seed) {
+			for event, hasOccurred := range runChangeHistory(t, seed, false) {
 				if hasOccurred {
 					events.Store(event, true)
 				}

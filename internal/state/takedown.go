@@ -76,6 +76,11 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 			continue
 		}
 		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree())
+		for _, index := range c.Indexes {
+			if index.HasActivitySets {
+				trees = append(trees, index.GetActivityTree())
+			}
+		}
 		for _, pin := range c.Pins {
 			trees = append(trees, pin.ReverseTree)
 		}

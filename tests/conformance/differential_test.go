@@ -30,6 +30,7 @@ import (
 const (
 	runnerPath          = "../../sdk/typescript/build/test/differential_runner.js"
 	queriesPerSchema    = 150
+	timelinesPerSchema  = 30
 	attacksPerQuery     = 3
 	mutationsPerQuery   = 3
 	maxReportedFailures = 5
@@ -61,11 +62,10 @@ func TestSDKsAgreeOnLiveCluster(t *testing.T) {
 	counts := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+uint64(*schemaCount); seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			g := querytest.NewGenerator(seed)
-			c := startComparison(t, g, counts)
-			for range queriesPerSchema {
-				c.compareVariants(newCall(g.GenerateQuery()), g.Rand)
-			}
+			compareQueries(t, querytest.NewGenerator(seed), queriesPerSchema, counts)
+		})
+		t.Run(fmt.Sprint("timeline seed ", seed), func(t *testing.T) {
+			compareQueries(t, querytest.NewTimelineGenerator(seed), timelinesPerSchema, counts)
 		})
 	}
 	t.Log(counts)
@@ -73,6 +73,13 @@ func TestSDKsAgreeOnLiveCluster(t *testing.T) {
 		if counts[kind] == 0 {
 			t.Errorf("no call had the kind and error class %q", kind)
 		}
+	}
+}
+
+func compareQueries(t *testing.T, g *querytest.Generator, queryCount int, counts map[string]int) {
+	c := startComparison(t, g, counts)
+	for range queryCount {
+		c.compareVariants(newCall(g.GenerateQuery()), g.Rand)
 	}
 }
 

@@ -12,7 +12,9 @@ import (
 const MaxFollowCount = query.MaxListLength
 
 const (
-	collectionsKey    = `"collections": [`
+	collectionsKey = `"collections": [`
+	// ownerIndexFields first occurs in the index by_owner of posts.
+	ownerIndexFields  = `"fields": ["owner", "created_at"]`
 	followsCollection = `
     {
       "name": "follows",
@@ -38,12 +40,13 @@ type FollowSpec struct {
 // HasFollows reports whether the dataset has the collection follows.
 func (s *DatasetSpec) HasFollows() bool { return s.Follows != FollowSpec{} }
 
-// GetSchemaJSON returns the bundled social schema, with the collection follows if the dataset has it.
+// GetSchemaJSON returns the bundled social schema, with the collection follows and the activity sets of posts if the dataset has follows.
 func (d *Dataset) GetSchemaJSON() []byte {
 	if !d.Spec.Dataset.HasFollows() {
 		return []byte(socialschema.JSON)
 	}
-	return []byte(strings.Replace(socialschema.JSON, collectionsKey, collectionsKey+followsCollection, 1))
+	text := strings.Replace(socialschema.JSON, collectionsKey, collectionsKey+followsCollection, 1)
+	return []byte(strings.Replace(text, ownerIndexFields, ownerIndexFields+`, "activity_sets": true`, 1))
 }
 
 // ListFollowedUsers returns the distinct users whom a user follows. The slice is valid until the next call of g.

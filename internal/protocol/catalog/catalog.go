@@ -110,7 +110,19 @@ func Decode(public *schema.Schema, state []byte) (*Catalog, error) {
 }
 
 // Encode returns the value of the leaf.
-func (c *Catalog) Encode() trie.Value { return trie.NewValue(c.Public.JSON, c.encodedState) }
+func (c *Catalog) Encode() trie.Value {
+	return trie.NewValue(c.Public.JSON, c.encodedState, c.EncodeActivityPart())
+}
+
+// EncodeActivityPart returns the schema.ActivityPart of the leaf. Active and Public have the same indexes.
+func (c *Catalog) EncodeActivityPart() (part []byte) {
+	for _, index := range c.Active.ListActivityIndexes() {
+		if id := index.GetActivityID(); !c.hasTask(BuildActivitySets, index.Collection.Name, index.Name) {
+			part = append(part, id[:]...)
+		}
+	}
+	return part
+}
 
 // IsEqual reports whether c and other have the same encoding.
 func (c *Catalog) IsEqual(other *Catalog) bool {

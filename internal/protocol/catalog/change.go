@@ -126,6 +126,9 @@ func (p planner) planCollection(active, declared *schema.Collection) {
 		if p.planBuild(newTask(BuildIndex, index.Name), isRetained); index.Unique {
 			p.planBuild(newTask(CheckUnique, index.Name), isRetained && stored.Unique)
 		}
+		if index.HasActivitySets {
+			p.planBuild(newTask(BuildActivitySets, index.Name), isRetained && stored.HasActivitySets)
+		}
 	}
 	arePinsRetained := p.arePinsRetained(active, declared)
 	if len(declared.Pins) > 0 {

@@ -36,10 +36,24 @@ func (c *Catalog) ChangeUnderVersion3(proposed *schema.Schema) (*Catalog, error)
 	return next, nil
 }
 
-// HasRevisionKey reports whether schemaJSON has the key "revision", which the earlier rules refuse even if it is empty or null.
-func HasRevisionKey(schemaJSON []byte) bool {
-	file, err := strictjson.DecodeWithReplacement(schemaJSON, len(schemaJSON), new(schema.Definition))
-	return err == nil && file.HasKey("revision")
+// FindVersion4Key returns the path of a key of schemaJSON that the earlier rules refuse even if it is empty or null, or "".
+func FindVersion4Key(schemaJSON []byte) string {
+	var definition schema.Definition
+	file, err := strictjson.DecodeWithReplacement(schemaJSON, len(schemaJSON), &definition)
+	if err != nil {
+		return ""
+	}
+	paths := []string{"revision"}
+	for number, collection := range definition.Collections {
+		path := strictjson.JoinIndex("", "collections", number)
+		for position := range collection.Indexes {
+			paths = append(paths, strictjson.JoinIndex(path, "indexes", position)+".activity_sets")
+		}
+	}
+	if position := slices.IndexFunc(paths, file.HasKey); position >= 0 {
+		return paths[position]
+	}
+	return ""
 }
 
 // IsFirstReleaseText reports whether the first release can decode schemaJSON. It refuses a private key even if that is empty or null.

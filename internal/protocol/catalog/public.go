@@ -22,6 +22,9 @@ func clearPrivateKeys(definition *schema.Definition) {
 	for number := range definition.Collections {
 		write := &definition.Collections[number].Write
 		write.DeleterFields, write.Rules = nil, nil
+		for position := range definition.Collections[number].Indexes {
+			definition.Collections[number].Indexes[position].ActivitySets = false
+		}
 		for position := range definition.Collections[number].Fields {
 			if field := &definition.Collections[number].Fields[position]; field.Dropped {
 				field.Dropped, write.Roles = false, append(write.Roles, schema.GetDropMarker(position))
@@ -60,6 +63,9 @@ func (c *Catalog) getActiveDefinition() schema.Definition {
 		for position, index := range collection.Indexes {
 			if c.hasTask(BuildIndex, collection.Name, index.Name) {
 				collection.Indexes[position].Backfill = schema.BackfillRunning
+			}
+			if isPending(BuildActivitySets, index.Name) {
+				collection.Indexes[position].ActivitySets = false
 			}
 		}
 		if isPending(BuildPins, "") {

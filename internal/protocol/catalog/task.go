@@ -16,6 +16,8 @@ const (
 	BuildIndex TaskKind = "build_index"
 	// CheckUnique looks for two documents with equal values in the index Name.
 	CheckUnique TaskKind = "check_unique"
+	// BuildActivitySets adds each document to the activity sets of the index Name.
+	BuildActivitySets TaskKind = "build_activity_sets"
 	// BuildEmbedded adds each document of its source to the embedded value Name.
 	BuildEmbedded TaskKind = "build_embedded"
 	// BuildPins makes each document a referrer along all pin paths.
@@ -41,7 +43,7 @@ type Task struct {
 
 func (t Task) String() string {
 	switch t.Kind {
-	case BuildIndex, CheckUnique:
+	case BuildIndex, CheckUnique, BuildActivitySets:
 		return fmt.Sprintf("%s %s/%s", t.Kind, t.Collection, t.Name)
 	case BuildEmbedded:
 		return fmt.Sprintf("%s %s.%s", t.Kind, t.Collection, t.Name)
@@ -110,6 +112,9 @@ func (c *Catalog) isBlocked(task Task) bool {
 	case BuildIndex, CheckUnique:
 		index, _ := collection.FindIndex(task.Name)
 		return c.isClearing(index.Tree) || slices.ContainsFunc(index.Columns, func(column schema.Column) bool { return c.isBuildingEmbedded(column.Count) })
+	case BuildActivitySets:
+		index, _ := collection.FindIndex(task.Name)
+		return c.hasTask(BuildIndex, task.Collection, task.Name) || c.isClearing(index.GetActivityTree())
 	case BuildEmbedded:
 		embedded := findEmbedded(collection, task.Name)
 		return c.hasTask(TrimEntries, task.Collection, "") || c.isClearing(embedded.GetCountsTree()) || c.isBuildingEmbedded(collection.Embedded[:embedded.Part-1]...)
@@ -130,7 +135,7 @@ func (c *Catalog) getRank(task Task) int {
 	if task.Kind == ClearTree && slices.ContainsFunc(listTrees(findCollection(c.Declared, task.Collection)), isReused) {
 		return 0
 	}
-	return slices.Index([]TaskKind{BuildIndex, CheckUnique, FinishDeletions, BuildEmbedded, TrimEntries, BuildPins, EraseFields, ClearTree}, task.Kind)
+	return slices.Index([]TaskKind{BuildIndex, CheckUnique, FinishDeletions, BuildEmbedded, TrimEntries, BuildPins, BuildActivitySets, EraseFields, ClearTree}, task.Kind)
 }
 
 // startScan moves the next tasks from Pending to Running, which is empty. All indexes of a collection share a scan.
@@ -166,7 +171,9 @@ func listTrees(collection *schema.Collection) (trees []tree) {
 		return nil
 	}
 	for _, index := range collection.Indexes {
-		trees = append(trees, tree{index.Tree, index.Kind})
+		if trees = append(trees, tree{index.Tree, index.Kind}); index.HasActivitySets {
+			trees = append(trees, tree{index.GetActivityTree(), trie.Plain})
+		}
 	}
 	trees = append(trees, tree{collection.GetFrequentTree(), trie.Plain}, tree{collection.GetTiersTree(), trie.Plain})
 	for _, embedded := range collection.Embedded {

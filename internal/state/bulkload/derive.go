@@ -65,6 +65,7 @@ type derivation struct {
 	now       time.Time
 	// stored is the state that Check compares with, or nil.
 	stored         TreeSource
+	activityPart   []byte
 	onDeletedOwner func(owner string)
 	onViolation    func(error)
 	violationMutex sync.Mutex
@@ -82,8 +83,8 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	defer cancel(nil)
 	d := &derivation{
 		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, stored: options.stored, onProgress: options.OnProgress, onDeletedOwner: options.OnDeletedOwner,
-		onViolation: options.OnViolation,
-		pool:        extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)), passSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		onViolation: options.OnViolation, activityPart: options.activityPart,
+		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)), passSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	for _, collection := range dataSchema.Collections {
 		t := &table{Collection: collection, documents: d.pool.NewSorter(), embedded: d.pool.NewSorter(), pins: d.pool.NewSorter(), pinTiers: d.pool.NewSorter()}
@@ -121,6 +122,7 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	for _, t := range d.tables {
 		runTask(&builders, func() error { return d.derivePrimaryIndex(t) })
 		runTask(&builders, func() error { return d.deriveSecondaryIndexes(t) })
+		runTask(&builders, func() error { return d.deriveActivitySets(t) })
 		runTask(&builders, func() error { return d.deriveDanglingCounts(t) })
 		runTask(&builders, func() error { return d.checkTombstones(t) })
 	}

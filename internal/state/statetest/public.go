@@ -2,6 +2,7 @@ package statetest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,9 +26,20 @@ func CheckPublicTrees(snapshot *store.Snapshot, s *schema.Schema) error {
 	for _, tree := range trees {
 		expected[tree.Name] = tree.Leaves
 	}
+	schemaLeaf, _, err := snapshot.Tree(schema.Tree).Get([]byte(schema.TreeKey))
+	if err != nil {
+		return err
+	}
 	for _, collection := range s.Collections {
 		for _, index := range collection.Indexes {
 			if err := compareIndex(snapshot, index, expected[index.Tree]); err != nil && !index.Backfilling {
+				return err
+			}
+			if index.Number == 0 || !index.HasActivityID(schemaLeaf.GetPart(schema.ActivityPart).Data) {
+				continue
+			}
+			sets, err := readLeaves(snapshot, index.GetActivityTree())
+			if err = cmp.Or(err, compareLeaves(index.GetActivityTree(), sets, BuildActivitySets(index, expected[index.Tree]))); err != nil {
 				return err
 			}
 		}

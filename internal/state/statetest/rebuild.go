@@ -174,5 +174,7 @@ func (r *rebuild) addIndex(index *schema.Index) {
 			leaves = append(leaves, trie.Leaf{Key: key, Value: trie.NewValue(parts...)})
 		}
 	}
-	r.addTree(index.Tree, index.Kind, leaves)
+	if r.addTree(index.Tree, index.Kind, leaves); index.HasActivitySets {
+		r.addTree(index.GetActivityTree(), trie.Plain, BuildActivitySets(index, leaves))
+	}
 }

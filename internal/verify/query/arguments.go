@@ -130,6 +130,7 @@ func (e *Executor) Bind(plan *Plan, arguments, cursor []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
+	e.knowsActivitySets = arguments[0] != queryVersion1
 	if e.cost = e.estimateCost(plan.roots); e.cost > MaxCost {
 		return fmt.Errorf("%w: %w: the query may need %d seeks and entries, expected at most %d; lower a limit or shorten a list",
 			ErrInvalidQuery, ErrCostLimit, e.cost, MaxCost)

@@ -64,6 +64,9 @@ type nodeState struct {
 	entries    []trie.Entry
 	candidates []row
 	streams    []stream
+	// witnessed holds the ranges whose entries a server proves in the primary index, and spentBytes estimates the proof of its activity sets.
+	witnessed  []trie.Range
+	spentBytes int
 }
 
 // appendRow appends a row with its own origin, and returns it. Setting the fields in place is faster
@@ -78,7 +81,7 @@ func appendRow(rows *[]row, key []byte, parts [][]byte, provenBy source) *row {
 // Executor runs plans. The zero Executor is ready for use. Once its buffers have grown, a query
 // allocates nothing. It is not safe for concurrent use.
 type Executor struct {
-	// TierReader, unless nil, makes a server select a compact proof, which has the copies of frequent targets, and no
+	// TierReader, unless nil, makes a server select a compact proof, which has the copies of frequent targets, activity sets, and no
 	// read that a count of 0 answers. It reads the same state as the reader of the query, and its reads are not proven.
 	TierReader trie.Reader
 
@@ -92,6 +95,8 @@ type Executor struct {
 	pageOffset uint64
 	cursor     cursor
 	cost       int64
+	// knowsActivitySets means that the client's query version has them.
+	knowsActivitySets bool
 
 	states []nodeState
 	// extent is that of the page's scan.
@@ -109,6 +114,7 @@ type Executor struct {
 	sums     []trie.Aggregate
 	heads    []head
 	copies   copyFinder
+	walk     *activityWalk
 
 	joinProver joinProver
 }

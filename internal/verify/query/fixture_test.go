@@ -9,6 +9,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/state/statetest"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -64,9 +66,14 @@ func newFixture(t testing.TB, s *schema.Schema, records []schema.Record) *fixtur
 		}
 	}
 	var trees []trie.TreeContent
+	if len(s.ListActivityIndexes()) > 0 {
+		trees = append(trees, trie.TreeContent{Name: schema.Tree, Leaves: []trie.Leaf{{Key: []byte(schema.TreeKey), Value: must(catalog.New(s)).Encode()}}})
+	}
 	for _, collection := range s.Collections {
 		for _, index := range collection.Indexes {
-			trees = append(trees, f.buildTree(index))
+			if trees = append(trees, f.buildTree(index)); index.HasActivitySets {
+				trees = append(trees, trie.TreeContent{Name: index.GetActivityTree(), Leaves: statetest.BuildActivitySets(index, trees[len(trees)-1].Leaves)})
+			}
 		}
 		trees = append(trees, buildCopies(collection, f.buildTree(collection.Primary()))...)
 	}

@@ -82,6 +82,10 @@ type node struct {
 	boundingCount *schema.Embedded
 	// frequentTree and tiersTree are those of collection, or empty if a lookup does not read them.
 	frequentTree, tiersTree string
+
+	// activityTree is empty unless a merge may read activity sets. allowsWitnesses means that a primary entry has the parts of one of index.
+	activityTree    string
+	allowsWitnesses bool
 }
 
 // planner builds a Plan.
@@ -104,6 +108,9 @@ func NewPlan(s *schema.Schema, template []byte) (*Plan, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidQuery, err)
 	}
 	p.planJoinIndex()
+	for _, n := range p.roots {
+		n.planActivity()
+	}
 	p.joinSteps = p.planJoinSteps()
 	return p.Plan, nil
 }

@@ -21,9 +21,19 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
+	checkRandomQueries(t, querytest.NewGenerator, *schemaCount,
+		"lookup", "scan", "merge", "aggregate", "embedded", "pinned", "reused", "copy", "exclusion", "joined exclusion", "truncation", "offset")
+}
+
+func TestRandomTimelinesMatchNaiveEvaluator(t *testing.T) {
+	checkRandomQueries(t, querytest.NewTimelineGenerator, *schemaCount/4, "merge", "activity set", "witness", "pinned", "exclusion", "truncation")
+}
+
+// checkRandomQueries also fails unless some query returns a row through each of features.
+func checkRandomQueries(t *testing.T, newGenerator func(seed uint64) *querytest.Generator, seedCount int, features ...string) {
 	coverage := map[string]int{}
-	for seed := range uint64(*schemaCount) {
-		g := querytest.NewGenerator(seed)
+	for seed := range uint64(seedCount) {
+		g := newGenerator(seed)
 		f := newFixture(t, g.Schema, g.GenerateRecords())
 		for number := range 25 {
 			generated := g.GenerateQuery()
@@ -44,6 +54,11 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 				for _, collection := range f.schema.Collections {
 					coverage["copy"] += len(f.prover.Selections[collection.GetFrequentTree()])
 				}
+				if tree := page.Collection + "/" + page.Index; len(f.prover.Selections[tree+"/$activity"]) > 0 {
+					if coverage["activity set"] += result.Page().Len(); len(f.prover.Selections[tree]) == 0 {
+						coverage["witness"] += result.Page().Len()
+					}
+				}
 				checkWeakenedProofs(f, r, expected, g.Rand)
 				if !page.IsSingle && !page.IsKeyList && !page.Count && page.Sum == "" {
 					checkPaging(evaluator, r, page)
@@ -53,7 +68,7 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 		}
 	}
 	t.Log(coverage)
-	for _, name := range []string{"lookup", "scan", "merge", "aggregate", "embedded", "pinned", "reused", "copy", "exclusion", "joined exclusion", "truncation", "offset"} {
+	for _, name := range features {
 		if coverage[name] == 0 {
 			t.Errorf("no query returned a row through %q", name)
 		}

@@ -33,6 +33,7 @@ func (e *Executor) runScan(n *node, state *nodeState, parents []row) error {
 		from, offset = e.cursor, e.pageOffset
 	}
 	s := scan{e, n, state, n.descending != from.isBackward()}
+	state.witnessed, state.spentBytes = state.witnessed[:0], 0
 	for index := range parents {
 		start := len(state.rows)
 		if err := s.seekStreams(&parents[index], from, offset); err != nil {
@@ -163,10 +164,14 @@ func (s scan) readEntries(destination []trie.Entry, limit int, parts trie.PartMa
 	case 1:
 		return s.reader.Scan(destination, s.index.Tree, s.state.streams[0].keys, s.direction, limit, parts)
 	}
-	if err := s.mergeStreams(limit); err != nil {
+	isMerged, err := s.mergeActiveStreams(limit)
+	if !isMerged && err == nil {
+		err = s.mergeStreams(limit)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return s.reader.Lookup(destination, s.index.Tree, s.keys, parts)
+	return s.lookUpEntries(destination, parts)
 }
 
 // readUnexcluded sets state.entries to the first limit entries that no exclusion matches. It reads
@@ -193,7 +198,7 @@ func (s scan) readUnexcluded(limit int) (examined extent, err error) {
 	for _, entry := range state.entries {
 		s.keys = append(s.keys, entry.Key)
 	}
-	state.entries, err = s.reader.Lookup(state.entries[:0], s.index.Tree, s.keys, s.parts)
+	state.entries, err = s.lookUpEntries(state.entries[:0], s.parts)
 	return examined, err
 }
 

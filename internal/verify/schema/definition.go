@@ -71,6 +71,8 @@ type IndexDefinition struct {
 	Countable bool `json:"countable,omitempty"`
 	// Sum names an int field whose sum over a range can be proven. It implies Countable.
 	Sum string `json:"sum,omitempty"`
+	// ActivitySets keeps, for each second, which values of the fields before the last have an entry. It shortens the proof of a merge.
+	ActivitySets bool `json:"activity_sets,omitempty"`
 	// Backfill is set by the cluster: "running" while the index lacks older documents.
 	Backfill string `json:"backfill,omitempty"`
 }

@@ -121,7 +121,7 @@ func (c compiler) compileSchema() error {
 			}
 		}
 	}
-	return c.checkChangeStream()
+	return cmp.Or(c.checkActivitySets(), c.checkChangeStream())
 }
 
 // checkNewName checks that name is valid and that find does not know it yet.

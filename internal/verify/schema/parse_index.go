@@ -93,7 +93,7 @@ func (c Column) OmitsDocuments() bool {
 func newIndex(collection *Collection, definition IndexDefinition) (*Index, error) {
 	index := &Index{
 		Name: definition.Name, Collection: collection, Number: len(collection.Indexes), Tree: collection.Name,
-		DeclaredCount: len(definition.Fields), Unique: definition.Unique, Sparse: definition.Sparse,
+		DeclaredCount: len(definition.Fields), Unique: definition.Unique, Sparse: definition.Sparse, HasActivitySets: definition.ActivitySets,
 		Backfilling: definition.Backfill == BackfillRunning, isAdded: definition.Backfill != "", PartCount: 1 + len(collection.Embedded),
 	}
 	if index.Number > 0 {

@@ -134,6 +134,8 @@ type Index struct {
 	Unique, Sparse bool
 	// Backfilling means that writes maintain the index, but older documents may be missing.
 	Backfilling bool
+	// HasActivitySets means that writes maintain GetActivityTree. It is never set in a public schema.
+	HasActivitySets bool
 	// CarriesPins means that entries have a part for each of Collection.Pins.
 	CarriesPins bool
 	// PartCount is the number of parts of an entry, before trailing empty parts are trimmed.

@@ -39,6 +39,10 @@ type Generator struct {
 	parameters map[string]any
 	// listSource, if not nil, is a sibling whose rows a condition may use.
 	listSource *Node
+	// hasActivitySets is set by NewTimelineGenerator.
+	hasActivitySets bool
+	// pageIndex, if not nil, is the index of the next node without a parent.
+	pageIndex *schema.Index
 }
 
 // NewGenerator returns a generator with a random schema. Its output depends only on seed.
@@ -87,7 +91,9 @@ func (g *Generator) generateSchema() {
 		case "d":
 			collection.PrimaryKey = []string{"to_a"}
 		}
-		g.generateIndexes(&collection, columns)
+		if g.generateIndexes(&collection, columns); g.hasActivitySets {
+			g.addActivityIndexes(&collection)
+		}
 		definition.Collections = append(definition.Collections, collection)
 	}
 	g.Schema = must(schema.Compile(definition))
@@ -124,12 +130,18 @@ func (g *Generator) generateValue(field *schema.Field) any {
 		}
 		return max(field.Min, g.Int64N(6)-2)
 	case schema.Timestamp:
+		if g.hasActivitySets {
+			return g.generateBucketedTime()
+		}
 		return time.UnixMicro(pick[int64](g, -1, 0, 255, 256, 1<<50)).UTC()
 	case schema.Bool:
 		return g.draw(0.5)
 	case schema.JSON:
 		return json.RawMessage(`{"k":"` + strings.Repeat("x", g.IntN(40)) + `"}`)
 	default:
+		if g.hasActivitySets && g.draw(0.3) {
+			return pick(g, CollidingStrings[:]...)
+		}
 		return pick(g, "", "\x00", "\x01", "a", "a\x00", "a\x01", "a\x02", "aa", "ab", "b", "é")
 	}
 }
@@ -275,6 +287,9 @@ func (g *Generator) generateNode(parent *schema.Collection, depth int) (n *Node)
 
 func (g *Generator) generateAccess(parent *schema.Collection) *Node {
 	index := g.pickIndex()
+	if parent == nil && g.pageIndex != nil {
+		index = g.pageIndex
+	}
 	n, list := g.generateFilter(index, parent)
 	if index.Kind != trie.Plain && (list == nil || list.Type != schema.StringArray) && g.draw(0.25) {
 		if n.Count, n.IsKeyList = true, false; index.Sum != nil && g.draw(0.7) {
@@ -334,7 +349,7 @@ func (g *Generator) GenerateQuery() Query {
 		}
 		siblings, g.listSource = append(siblings, source), source
 	}
-	page := g.generateNode(nil, g.IntN(4))
+	page := g.generatePage()
 	template := query.Template{Node: page.Node}
 	for _, sibling := range siblings {
 		template.Siblings = append(template.Siblings, sibling.Node)

@@ -5,11 +5,21 @@ import { Document, extractPrimaryKey } from "../verifier/document.js";
 import type { Proof } from "../verifier/proof.js";
 import type { Collection, Embedded } from "../verifier/schema.js";
 import { getPart, type Leaf, type Tree } from "../verifier/tree.js";
+import { createStreamReader } from "./activity.js";
 import type { Binding } from "./binding.js";
 import { hasElement, type Position, START_CURSOR } from "./cursor.js";
 import { findPin, type Origin } from "./plan.js";
 import type { Operand, PlanNode } from "./plan_node.js";
-import { applyBound, type Entry, findPrefixEnd, intersectRange, isEmptyRange, narrowBeyond, type Stream, StreamReader } from "./stream.js";
+import {
+  applyBound,
+  type Entry,
+  findPrefixEnd,
+  intersectRange,
+  isEmptyRange,
+  narrowBeyond,
+  type Stream,
+  type StreamReader,
+} from "./stream.js";
 
 /** An existing document. Its body is part `bodyPart` of `leaf`. */
 export interface Match {
@@ -238,7 +248,7 @@ class Executor {
     const { node } = self;
     const { isBackward, position, ignoresOffset } = node === this.binding.plan.page ? this.binding.cursor : START_CURSOR;
     const isDescending = Boolean(node.source.descending) !== isBackward;
-    const reader = new StreamReader(() => this.proof.getTree(node.index.tree), Boolean(node.index.sum), isDescending);
+    const reader = createStreamReader(node, parent === undefined, this.proof, isDescending);
     let streams = this.createStreams(node, parent);
     if (position) streams = streams.map((stream) => narrowBeyond(stream, position, isDescending));
     else if (this.binding.getOffset(node) && !isBackward && !ignoresOffset)

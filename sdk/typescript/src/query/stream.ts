@@ -1,6 +1,8 @@
 // Streams and their merge, as in docs/spec/query.md, "Streams" and "Scan".
 import type { Binary } from "../bytes.js";
 import { rejectProof } from "../errors.js";
+import type { Proof } from "../verifier/proof.js";
+import type { Index } from "../verifier/schema.js";
 import type { Leaf, PartMask, Range, Tree } from "../verifier/tree.js";
 import type { Position } from "./cursor.js";
 import type { Operator } from "./template.js";
@@ -65,20 +67,32 @@ export function narrowBeyond(stream: Stream, position: Position, isDescending: b
 /** Reads the streams of one index in one direction. */
 export class StreamReader {
   constructor(
-    private readonly getTree: () => Tree,
-    private readonly hasSum: boolean,
+    protected readonly index: Index,
+    protected readonly proof: Proof,
     readonly isDescending: boolean,
   ) {}
 
   /** `read(count, parts)` of the specification. */
   read(streams: readonly Stream[], count: number, parts: PartMask): Entry[] {
     const [first] = streams;
-    if (first && streams.length === 1) return this.scan(first, count, parts);
+    return first && streams.length === 1 ? this.scan(first, count, parts) : this.reopen(this.merge(streams, count), parts);
+  }
+
+  /** Returns the first `count` entries of `streams`, without their parts. */
+  protected merge(streams: readonly Stream[], count: number): Entry[] {
     const heads: Head[] = [];
     for (const stream of streams) this.addHead(heads, count, stream);
     // addHead inserts only after the current head, and the iterator sees those insertions.
     for (const head of heads) this.addHead(heads, count, narrowBeyond(head.stream, head, this.isDescending), head.stream);
-    return this.reopen(heads, parts);
+    return heads;
+  }
+
+  private getTree(): Tree {
+    return this.proof.getTree(this.index.tree);
+  }
+
+  protected lookUpEntry(key: Binary, parts: PartMask): Leaf | undefined {
+    return this.getTree().lookup(key, parts);
   }
 
   /** Looks each of `entries` up again, with `parts`. */
@@ -86,7 +100,7 @@ export class StreamReader {
     return entries.map(({ suffix, element, leaf }) => ({
       suffix,
       element,
-      leaf: this.getTree().lookup(leaf.key, parts) ?? rejectProof("a scanned key is absent"),
+      leaf: this.lookUpEntry(leaf.key, parts) ?? rejectProof("a scanned key is absent"),
     }));
   }
 
@@ -98,11 +112,14 @@ export class StreamReader {
     return this.getTree().showsEmpty(narrowBeyond(whole, last, this.isDescending));
   }
 
-  private scan(stream: Stream, count: number, parts: PartMask): Entry[] {
+  protected scan(stream: Stream, count: number, parts: PartMask): Entry[] {
     if (isEmptyRange(stream)) return [];
-    const suffixEnd = this.hasSum ? -SUM_COMPONENT_BYTES : undefined;
     const leaves = this.getTree().scan(stream, this.isDescending, count, parts);
-    return leaves.map((leaf) => ({ suffix: leaf.key.slice(stream.prefix.length, suffixEnd), element: stream.element, leaf }));
+    return leaves.map((leaf) => this.createEntry(stream, leaf));
+  }
+
+  protected createEntry({ prefix, element }: Stream, leaf: Leaf): Entry {
+    return { suffix: leaf.key.slice(prefix.length, this.index.sum ? -SUM_COMPONENT_BYTES : undefined), element, leaf };
   }
 
   private addHead(heads: Head[], count: number, remaining: Stream, stream = remaining): void {

@@ -125,7 +125,11 @@ export class Collection {
   readonly pins = new Map<string, Pin>();
   private readonly counts: readonly Field[];
 
-  constructor(definition: CollectionDefinition) {
+  constructor(
+    definition: CollectionDefinition,
+    /** The index in the schema's `collections`, which is negative for a system collection. */
+    readonly number: number,
+  ) {
     this.name = definition.name;
     const fields = definition.fields.map(compileField);
     this.fields = fields.filter(
@@ -181,7 +185,9 @@ export class Schema {
     checkVersion("the schema", definition.version);
     if (isPublic) checkKnownKeys("schema", definition);
     const definitions = [...SYSTEM_COLLECTIONS, ...(definition.collections ?? [])];
-    for (const collection of definitions) this.collections.set(collection.name, new Collection(collection));
+    definitions.forEach((collection, index) =>
+      this.collections.set(collection.name, new Collection(collection, index - SYSTEM_COLLECTIONS.length)),
+    );
     for (const { name, pins } of definitions) {
       const collection = this.getCollection(name);
       let part = 1 + collection.embedded.length;
