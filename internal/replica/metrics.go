@@ -89,6 +89,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		{"store_reads_total", "Disk reads. One may hold several leaves.", counter, float64(store.ReadCount)},
 		{"store_written_bytes_total", "Bytes that the store wrote.", counter, float64(store.WrittenBytes)},
 		{"store_cleaned_bytes_total", "Bytes that the cleaner copied.", counter, float64(store.CleanedBytes)},
+		{"store_zeroed_bytes_total", "Bytes of dead records that purges overwrote.", counter, float64(store.ZeroedBytes)},
 		{"store_scrubbed_bytes_total", "Bytes that the scrubber read.", counter, float64(store.ScrubbedBytes)},
 		{"store_scrub_passes_total", "Finished reads of all segments.", counter, float64(store.ScrubPassCount)},
 		{"store_damage_found_total", "Segments that were found damaged.", counter, float64(store.DamageCount)},

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
@@ -25,12 +26,27 @@ type purgeRecord struct {
 	Version int `json:"version"`
 	// The store's files hold no byte of a document that was taken down up to Height.
 	Height uint64 `json:"height"`
-	// Time is when that purge started.
+	// Time is that of the block at Height.
 	Time time.Time `json:"time"`
 }
 
-// purgeTakedowns erases taken-down documents from the store's files until ctx ends. A purge rewrites
-// whole trees, so it starts at most once in each config.Settings.PurgeInterval.
+// getPurgePeriod identifies the period of length interval that holds blockTime. The periods of the member with this rank
+// start later than those of the previous one by an equal share of interval, so the members purge one after another.
+func getPurgePeriod(blockTime time.Time, interval time.Duration, rank, memberCount int) time.Time {
+	return blockTime.Add(-interval / time.Duration(memberCount) * time.Duration(rank)).Truncate(interval)
+}
+
+// isPurgeDue reports whether a period of the replica has started between the blocks with these times. A replica that was
+// stopped or behind then is due as soon as it executes a later block.
+func (r *Replica) isPurgeDue(lastTime, blockTime time.Time) bool {
+	peers, interval := r.listPeerIndexes(), time.Duration(r.settings.PurgeInterval)
+	memberCount := len(peers) + 1
+	rank := len(slices.DeleteFunc(peers, func(peer uint32) bool { return peer > r.config.Index }))
+	return !getPurgePeriod(lastTime, interval, rank, memberCount).Equal(getPurgePeriod(blockTime, interval, rank, memberCount))
+}
+
+// purgeTakedowns erases taken-down documents from the store's files until ctx ends. A purge rewrites the
+// store's index, so it starts at most once in each config.Settings.PurgeInterval.
 func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 	r := p.replica
 	last, err := loadPurgeRecord(r.paths.Purged)
@@ -38,11 +54,11 @@ func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 		r.logger.Warn("ignored the record of the last purge", "error", err)
 	}
 	for sleep(ctx, time.Duration(r.settings.CheckpointInterval)) {
-		// A record from the future means that the clock was wrong.
-		if age := time.Since(last.Time); age >= 0 && age < time.Duration(r.settings.PurgeInterval) {
+		root := p.latest.Load()
+		if root == nil || !r.isPurgeDue(last.Time, root.Header.Time()) {
 			continue
 		}
-		if last, err = p.purgeTrees(ctx, last); err != nil && ctx.Err() == nil {
+		if last, err = p.purgeUpTo(ctx, root, last); err != nil && ctx.Err() == nil {
 			r.logger.Error("purge failed", "error", err)
 			sleep(ctx, purgeRetryDelay)
 		}
@@ -50,31 +66,31 @@ func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 	return nil
 }
 
-// purgeTrees erases the documents that were taken down since last, and returns the current record.
-func (p *pipeline) purgeTrees(ctx context.Context, last purgeRecord) (purgeRecord, error) {
-	root := p.latest.Load()
-	if root == nil {
-		return last, nil
-	}
-	next := purgeRecord{purgeRecordVersion, root.Header.Height, time.Now()}
+// purgeUpTo erases the documents that were taken down after last and up to root, and returns the current record.
+func (p *pipeline) purgeUpTo(ctx context.Context, root *Root, last purgeRecord) (purgeRecord, error) {
+	next, start := purgeRecord{purgeRecordVersion, root.Header.Height, root.Header.Time()}, time.Now()
 	pin, err := root.Snapshot.Pin()
 	if err != nil {
 		return last, err
 	}
-	trees, err := state.ListTreesToPurge(root.Snapshot, last.Height)
+	scope, err := state.GetPurgeScope(root.Snapshot, last.Height)
 	pin.Release()
-	if err != nil || len(trees) == 0 {
+	if err != nil {
 		return last, err
 	}
+	// removeLaterPurgeRecord would drop a record above the checkpoint.
 	for p.checkpointer.height.Load() < next.Height {
 		if !sleep(ctx, checkpointPollInterval) {
 			return last, ctx.Err()
 		}
 	}
-	if err := p.store.Purge(ctx, trees...); err != nil {
-		return last, err
+	if len(scope.Trees) > 0 {
+		if err := p.store.Purge(ctx, scope); err != nil {
+			return last, err
+		}
+		p.replica.logger.Info("purged taken-down documents", "height", next.Height, "trees", scope.Trees, "whole_trees", scope.WholeTrees,
+			"documents", len(scope.Fingerprints), "duration", time.Since(start))
 	}
-	p.replica.logger.Info("purged taken-down documents", "height", next.Height, "trees", trees, "duration", time.Since(next.Time))
 	data, err := json.Marshal(next)
 	if err != nil {
 		return next, err

@@ -43,6 +43,8 @@ type Machine struct {
 	options Options
 	// verifier checks the signatures of split writes.
 	verifier *write.Verifier
+	// committedCatalog is that of the latest snapshot. Only Commit uses it.
+	committedCatalog *catalog.Catalog
 
 	mutex sync.Mutex
 	// catalog, rules and jobKinds are those after the last prepared block. Only Prepare changes them.
@@ -112,7 +114,10 @@ func NewMachine(store *store.Store, options Options) (*Machine, error) {
 	if options.MaxBlockWork == 0 {
 		options.MaxBlockWork = DefaultMaxBlockWork
 	}
-	return &Machine{store: store, options: options, verifier: write.NewVerifier(options.ClusterID[:], 0), catalog: current, rules: rules, jobKinds: allJobKinds}, nil
+	store.SetFingerprinter(NewFingerprinter(current))
+	return &Machine{
+		store: store, options: options, verifier: write.NewVerifier(options.ClusterID[:], 0), committedCatalog: current, catalog: current, rules: rules, jobKinds: allJobKinds,
+	}, nil
 }
 
 // LoadSchema returns the public schema of snapshot.

@@ -180,8 +180,15 @@ func (m *Machine) takeWorkspace(c *catalog.Catalog) *workspace {
 // Commit hashes the changes of g, and returns the store's new snapshot. That is the state after a block, and
 // the effects are not nil, only if g IsLast.
 func (m *Machine) Commit(g *PreparedGroup) (*store.Snapshot, *Effects, error) {
+	changesCatalog := g.nextCatalog != m.committedCatalog
+	if changesCatalog {
+		m.store.SetFingerprinter(nil)
+	}
 	if err := g.commit(m.store); err != nil {
 		return nil, nil, fmt.Errorf("commit block %d: %w", g.height, err)
+	}
+	if m.committedCatalog = g.nextCatalog; changesCatalog {
+		m.store.SetFingerprinter(NewFingerprinter(g.nextCatalog))
 	}
 	if !g.isEmpty {
 		m.mutex.Lock()

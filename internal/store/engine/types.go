@@ -12,8 +12,8 @@ type Statistics struct {
 	DiskBytes int64
 	// PageLoadCount counts the pages or leaves loaded from disk, and ReadCount the reads, of which one may serve several.
 	PageLoadCount, ReadCount int64
-	// WrittenBytes counts all bytes written, and CleanedBytes those that the cleaner copied.
-	WrittenBytes, CleanedBytes int64
+	// WrittenBytes counts all bytes appended, CleanedBytes those that the cleaner copied, and ZeroedBytes those that purges overwrote.
+	WrittenBytes, CleanedBytes, ZeroedBytes int64
 	// DamageCount counts the segments that were found damaged, and DamagedSegmentCount is the number of those that remain.
 	DamageCount, DamagedSegmentCount int64
 	// FetchCount counts the leaves and partitions that peers supplied, and FetchedBytes all their responses.

@@ -21,11 +21,11 @@ func (d *Decoder) DecodeBaseEntries(stub *node.Stub, record []byte) ([]trie.Leaf
 	if err != nil {
 		return nil, wrapLeafError(stub, err)
 	}
-	return d.listEntries(), nil
+	return d.ListEntries(), nil
 }
 
-// listEntries returns the entries of d.merger.tree.
-func (d *Decoder) listEntries() []trie.Leaf {
+// ListEntries returns the entries of the last record that d has decoded or checked. They are valid until the next call.
+func (d *Decoder) ListEntries() []trie.Leaf {
 	d.entries = d.entries[:0]
 	for index := range d.merger.tree.Entries {
 		key, value := d.merger.tree.GetEntry(index)

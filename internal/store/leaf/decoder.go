@@ -52,12 +52,7 @@ func (d *Decoder) ReadEntries(stub *node.Stub, record []byte, kind trie.Kind) ([
 	if err := d.CheckRecord(stub, record, kind); err != nil {
 		return nil, err
 	}
-	d.entries = d.entries[:0]
-	for index := range d.merger.tree.Entries {
-		key, value := d.merger.tree.GetEntry(index)
-		d.entries = append(d.entries, trie.Leaf{Key: key, Value: value})
-	}
-	return d.entries, nil
+	return d.ListEntries(), nil
 }
 
 // DecodeEntries is ReadEntries for a check of the whole store. It hashes every byte of the entries, so it does

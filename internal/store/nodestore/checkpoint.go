@@ -42,6 +42,10 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 	}
 	c := checkpoint{store: s, snapshot: snapshot, state: &indexlog.State{Metadata: metadata}}
 	request := s.cleaner.request.Load()
+	isRequested := request != nil && request.version <= snapshot.version
+	if isRequested {
+		c.visitLocation = request.visitLocation
+	}
 	if err := c.appendRecords(); err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
@@ -56,7 +60,7 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 	s.savedVersion = snapshot.version
 	s.saved.Store(c.state)
 	s.space.recordCheckpoint(needed, removed)
-	if request != nil && request.version <= snapshot.version {
+	if isRequested {
 		s.cleaner.request.CompareAndSwap(request, nil)
 	}
 	s.cleaner.waitingBytes.Store(0)
@@ -70,6 +74,8 @@ type checkpoint struct {
 	store    *Store
 	snapshot *Snapshot
 	state    *indexlog.State
+	// visitLocation is that of checkpointRequest.
+	visitLocation func(segment.Location)
 	// emptySegments has the segments to which no stub of snapshot or of a later one refers. isObsolete has those of them
 	// that are worth rewriting the partitions that need them.
 	emptySegments []uint32
@@ -98,6 +104,9 @@ func (c *checkpoint) appendRecords() error {
 		pieces := differ.AppendPieces(nil, tree.root.Load(), c.listSavedPartitions(tree))
 		results[treeIndex] = make([][]*indexlog.Partition, len(pieces))
 		for index, piece := range pieces {
+			if c.visitLocation != nil {
+				piece.Base = nil
+			}
 			if differ.CanKeepBase(piece) {
 				results[treeIndex][index] = []*indexlog.Partition{piece.Base}
 			} else if ctx.Err() == nil {
@@ -143,7 +152,7 @@ func (c *checkpoint) writePiece(tree *treeState, piece indexlog.Piece, differ *i
 		return nil, err
 	}
 	defer pin.Release()
-	writer := takeLeafWriter()
+	writer := c.store.takeLeafWriter()
 	defer writer.release()
 	var saved []leafUpdate
 	defer func() { c.addSavedLeaves(saved) }()
@@ -153,6 +162,9 @@ func (c *checkpoint) writePiece(tree *treeState, piece indexlog.Piece, differ *i
 		// In this order, because an eviction sets the location before it clears the subtree.
 		cached := stub.Subtree.Load()
 		if location := stub.GetLocation(); location != 0 || savedLocations[stub] != 0 {
+			if c.visitLocation != nil {
+				c.visitLocation(location)
+			}
 			return cmp.Or(location, savedLocations[stub]), nil
 		}
 		location, err := writer.writeSubtree(c.store.hotStream, tree.name, cached)

@@ -72,7 +72,7 @@ func appendChunkSubtrees(destination []transfer.Subtree, root node.Reference, ma
 func (v *View) AppendChunk(destination, request []byte) ([]byte, error) {
 	return v.appendResponse(destination, request, func(chunk *transfer.ChunkWriter, kind trie.Kind, partition *indexlog.Partition) error {
 		chunk.Reserve(min(partition.ByteCount, v.snapshot.store.options.ChunkBytes))
-		return v.visitLeaves(kind, partition, chunk.Overlaps, (*leaf.Decoder).ReadEntries, func(entries []trie.Leaf) error {
+		return v.visitLeaves(treeKey{chunk.TreeName, kind}, partition, chunk.Overlaps, (*leaf.Decoder).ReadEntries, func(entries []trie.Leaf) error {
 			for _, entry := range entries {
 				chunk.AddEntry(entry.Key, entry.Value)
 			}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/node"
-	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
 // cleaner frees the space of dead records. It selects segments by the exact counts of the segmentTable, and finds their live
@@ -90,8 +89,8 @@ func (c *cleaner) run(ctx context.Context) {
 	}
 }
 
-// releaseExpired closes the removed segments that no snapshot can read, and reports whether others remain. That frees their
-// numbers, so it waits for a purge, which holds lists of them.
+// releaseExpired closes the removed segments and frees the erased records that no snapshot can read, and reports whether others remain.
+// That frees the numbers of the segments, so it waits for a purge, which holds lists of them.
 func (c *cleaner) releaseExpired() (hasRemaining bool) {
 	if !c.runLock.TryAcquire(1) {
 		return true
@@ -101,7 +100,7 @@ func (c *cleaner) releaseExpired() (hasRemaining bool) {
 	for _, number := range expired {
 		c.store.segments.Release(number)
 	}
-	return hasRemaining
+	return c.store.erased.dropExpired(c.store.recycler.firstVersion.Load()) > 0 || hasRemaining
 }
 
 // listCandidates returns the sealed segments that need more than a checkpoint to be removed, and updates waitingBytes and isDamageWaiting.
@@ -175,13 +174,19 @@ func (c *cleaner) cleanSegments(ctx context.Context, segments []segmentState) er
 			tags |= state.Tags
 		}
 	}
+	return c.runSweep(ctx, tags, func(stub *node.Stub) bool {
+		location := stub.GetLocation()
+		number := int(location.GetSegment())
+		return location != 0 && number < len(isSelected) && isSelected[number]
+	})
+}
+
+// runSweep is cleanSegments for the selected leaves of the trees that have one of tags.
+func (c *cleaner) runSweep(ctx context.Context, tags uint64, isSelected func(*node.Stub) bool) error {
 	var position sweep
 	var err, damage error
 	for isFinished := tags == 0; !isFinished && err == nil; err = cmp.Or(err, ctx.Err()) {
-		isFinished, err = c.runStep(&position, tags, func(location segment.Location) bool {
-			number := int(location.GetSegment())
-			return location != 0 && number < len(isSelected) && isSelected[number]
-		})
+		isFinished, err = c.runStep(&position, tags, isSelected)
 		if errors.Is(err, engine.ErrUnrepaired) {
 			damage, err = err, nil
 		}
@@ -189,7 +194,7 @@ func (c *cleaner) cleanSegments(ctx context.Context, segments []segmentState) er
 	return cmp.Or(err, damage)
 }
 
-func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(segment.Location) bool) (isFinished bool, err error) {
+func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(*node.Stub) bool) (isFinished bool, err error) {
 	c.stepMutex.Lock()
 	defer c.stepMutex.Unlock()
 	s := c.store
@@ -201,9 +206,9 @@ func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(segment.
 	var updates []leafUpdate
 	var byteCount int64
 	isFinished = position.advance(latest, tags, func(tree *treeState, stub *node.Stub) bool {
-		if location := stub.GetLocation(); isSelected(location) {
+		if isSelected(stub) {
 			updates = append(updates, leafUpdate{tree: tree.treeKey, stub: stub, needsRecord: true, isRequired: true})
-			byteCount += int64(location.GetLength())
+			byteCount += int64(stub.GetLocation().GetLength())
 		}
 		return byteCount < maxStepBytes
 	})

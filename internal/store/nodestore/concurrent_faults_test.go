@@ -206,7 +206,7 @@ func (f *faultyStore) purgeSecret(ctx context.Context, t *testing.T, g generator
 	}
 	for isPurged := false; !isPurged; {
 		done := make(chan error, 1)
-		go func() { done <- f.Purge(ctx, "plain") }()
+		go func() { done <- purgeTrees(ctx, f.Store, "plain") }()
 		for len(done) == 0 {
 			f.commit(t, g, changeNothing)
 		}

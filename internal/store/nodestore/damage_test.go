@@ -81,13 +81,12 @@ func compareEntries(options engine.Options, expected storetest.Model) (err error
 	return err
 }
 
-// rewriteStore makes the cleaner copy every leaf, and a checkpoint every partition.
 func rewriteStore(t *testing.T, options engine.Options) error {
 	store, err := Open("store", options)
 	if err != nil {
 		return err
 	}
-	return errors.Join(store.Purge(t.Context()), store.Close())
+	return errors.Join(rewriteSegments(t.Context(), store), store.Close())
 }
 
 // isPadding reports whether the byte at offset lies deep within zeros.
@@ -142,5 +141,5 @@ func TestCleanerRefusesAWrongRecord(t *testing.T) {
 	requireNoError(t, err)
 	tree := store.Latest().trees["plain"]
 	store.applyUpdates([]leafUpdate{{tree: tree.treeKey, stub: tree.root.Load().GetStub(), location: location}})
-	requireErrorIs(t, store.Purge(t.Context()), engine.ErrCorrupt)
+	requireErrorIs(t, rewriteSegments(t.Context(), store), engine.ErrCorrupt)
 }

@@ -64,7 +64,7 @@ func TestCrashDuringCheckpoint(t *testing.T) {
 	requireNoError(t, evictLeaves(t.Context(), store, 0))
 	requireNoError(t, store.segments.Seal())
 	requireNoError(t, store.Checkpoint(store.Latest(), []byte("last")))
-	requireNoError(t, store.Purge(t.Context()))
+	requireNoError(t, errors.Join(purgeTrees(t.Context(), store, "plain", "counted", "summed"), rewriteSegments(t.Context(), store)))
 	setRecording(false)
 	if len(disks) == 0 {
 		t.Fatal("checkpoint made no write")
@@ -215,7 +215,7 @@ func TestCleanerReportsDamageThatNoQueryRead(t *testing.T) {
 	requireNoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 20)
 	requireNoError(t, errors.Join(err, file.Close()))
-	requireErrorIs(t, store.Purge(t.Context()), engine.ErrCorrupt)
+	requireErrorIs(t, rewriteSegments(t.Context(), store), engine.ErrCorrupt)
 	if count := store.GetStatistics().DamagedSegmentCount; count != 1 {
 		t.Errorf("DamagedSegmentCount is %d, expected 1 after the cleaner found damage", count)
 	}

@@ -246,7 +246,7 @@ func TestPurgeErasesAnEntryWhoseDeletionAnImportSkipped(t *testing.T) {
 	view := f.changeSource(t, 0)
 	finishImport(t, openImporter(t, f.options, view), view)
 	hadSecret := hasSecret()
-	requireNoError(t, openStore(t, f.options).Purge(t.Context(), "counted"))
+	requireNoError(t, purgeTrees(t.Context(), openStore(t, f.options), "counted"))
 	if !hadSecret || hasSecret() {
 		t.Errorf("the files have the entry before the purge: %t, and after it: %t; expected true and false", hadSecret, hasSecret())
 	}

@@ -72,19 +72,42 @@ type leafWriter struct {
 	encoder leaf.Encoder
 	content []byte
 	index   indexlog.Writer
+	// getFingerprinter is nil if the records get wildcards.
+	getFingerprinter func() engine.Fingerprinter
+	fingerprints     []segment.Fingerprint
+	entries          []trie.Leaf
 }
 
 var leafWriters = sync.Pool{New: func() any { return new(leafWriter) }}
 
-func takeLeafWriter() *leafWriter { return leafWriters.Get().(*leafWriter) }
+func (s *Store) takeLeafWriter() *leafWriter {
+	writer := leafWriters.Get().(*leafWriter)
+	writer.getFingerprinter = s.getFingerprinter
+	return writer
+}
 
 func (w *leafWriter) release() {
 	w.index.Streams = indexlog.Streams{}
+	w.getFingerprinter = nil
 	leafWriters.Put(w)
 }
 
 // writeSubtree appends the record of a cached leaf.
 func (w *leafWriter) writeSubtree(stream *segment.Stream, treeName string, subtree node.Reference) (segment.Location, error) {
 	w.content = w.encoder.EncodeRecord(w.content[:0], treeName, subtree)
-	return stream.Append(w.content, engine.GetTreeTag(treeName))
+	defer func() { clear(w.entries) }()
+	return w.appendRecord(stream, treeName, w.content, func() []trie.Leaf {
+		w.entries = fragment.AppendEntries(w.entries[:0], subtree)
+		return w.entries
+	})
+}
+
+// appendRecord appends content, which is the record of the result of listEntries, with its fingerprints. No record of a leaf may lack those.
+func (w *leafWriter) appendRecord(stream *segment.Stream, treeName string, content []byte, listEntries func() []trie.Leaf) (segment.Location, error) {
+	var fingerprinter engine.Fingerprinter
+	if w.getFingerprinter != nil {
+		fingerprinter = w.getFingerprinter()
+	}
+	w.fingerprints = appendFingerprints(w.fingerprints[:0], fingerprinter, treeName, listEntries)
+	return stream.AppendRecord(content, engine.GetTreeTag(treeName), w.fingerprints)
 }

@@ -59,7 +59,7 @@ func (s *Store) writeRecords(updates []leafUpdate, stream *segment.Stream) error
 
 // recoverBatch finishes a call of writeBatch that has met damage. It skips a damaged leaf that is not required, or that no peer supplies.
 func (s *Store) recoverBatch(ctx context.Context, updates []*leafUpdate, stream *segment.Stream) (damage error) {
-	writer := takeLeafWriter()
+	writer := s.takeLeafWriter()
 	defer writer.release()
 	var allocator node.HeapAllocator
 	defer runtime.KeepAlive(&allocator)
@@ -88,7 +88,7 @@ func (s *Store) recoverBatch(ctx context.Context, updates []*leafUpdate, stream 
 func getBackgroundWorkerCount() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), 4) }
 
 func (s *Store) writeBatch(updates []*leafUpdate, stream *segment.Stream) (err error) {
-	reader, writer := takeLeafReader(), takeLeafWriter()
+	reader, writer := takeLeafReader(), s.takeLeafWriter()
 	defer reader.release()
 	defer writer.release()
 	var uncached []*leafUpdate
@@ -107,7 +107,7 @@ func (s *Store) writeBatch(updates []*leafUpdate, stream *segment.Stream) (err e
 		if len(update.stub.GetDelta()) == 0 {
 			// A valid checksum does not show that this is the stub's record.
 			if err = reader.decoder.CheckRecord(update.stub, contents[index], update.tree.kind); err == nil {
-				update.location, err = stream.Append(contents[index], engine.GetTreeTag(update.tree.name))
+				update.location, err = writer.appendRecord(stream, update.tree.name, contents[index], reader.decoder.ListEntries)
 			}
 			continue
 		}

@@ -13,8 +13,26 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
+
+func purgeTrees(ctx context.Context, store *Store, trees ...string) error {
+	return store.Purge(ctx, engine.PurgeScope{Trees: trees, WholeTrees: trees})
+}
+
+// rewriteSegments makes the cleaner copy every leaf, and a checkpoint every partition.
+func rewriteSegments(ctx context.Context, store *Store) error {
+	c := &store.cleaner
+	if err := errors.Join(store.segments.Seal(), c.runLock.Acquire(ctx, 1)); err != nil {
+		return err
+	}
+	defer c.runLock.Release(1)
+	if err := c.cleanSegments(ctx, c.listCandidates()); err != nil {
+		return err
+	}
+	return c.waitForCheckpoint(ctx, nil)
+}
 
 func putValue(t *testing.T, store *Store, tree, text string) *Snapshot {
 	t.Helper()
@@ -38,7 +56,7 @@ func TestPurgeErasesTheUncommittedTailOfASegment(t *testing.T) {
 	if !isOnDisk(t, options.FS, []byte(text)) {
 		t.Fatal("no segment has the text before the purge, expected the evicted leaf")
 	}
-	if requireNoError(t, store.Purge(t.Context(), "posts")); isOnDisk(t, options.FS, []byte(text)) {
+	if requireNoError(t, purgeTrees(t.Context(), store, "posts")); isOnDisk(t, options.FS, []byte(text)) {
 		t.Error("a segment has the text after the purge")
 	}
 }
@@ -73,16 +91,19 @@ func TestPurgeErasesRecordsDeltasAndLabels(t *testing.T) {
 			}
 		})
 		requireNoError(t, store.Checkpoint(store.Latest(), nil))
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
-		defer cancel()
-		requireErrorIs(t, store.Purge(ctx, "plain"), context.DeadlineExceeded)
-		requireNoError(t, view.Close())
 		if !isOnDisk(t, options.FS, secret) {
 			t.Fatal("the secret is in no segment before the purge, expected it in one")
 		}
+		// A purge waits for the view, which stays intact. Half of the runs repeat the purge after that.
+		if g.IntN(2) == 0 {
+			ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+			defer cancel()
+			requireErrorIs(t, purgeTrees(ctx, store, "plain"), context.DeadlineExceeded)
+		}
+		requireNoError(t, errors.Join(view.Verify(t.Context()), view.Close()))
 
 		done := make(chan error, 1)
-		go func() { done <- store.Purge(t.Context(), "plain") }()
+		go func() { done <- purgeTrees(t.Context(), store, "plain") }()
 		for count := 0; len(done) == 0; count++ {
 			value := trie.NewValue(fmt.Append(nil, count))
 			commit(func(tree *BatchTree) { tree.Put([]byte("loadec\x55"), value) })

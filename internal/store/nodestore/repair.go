@@ -90,14 +90,22 @@ func (r *repairer) rewriteDamaged(ctx context.Context) error {
 	return c.cleanSegments(ctx, slices.DeleteFunc(c.listCandidates(), func(state segmentState) bool { return !state.isDamaged }))
 }
 
-// readRecord returns the content of one record, and reports its damage.
+// readRecord returns the content of one record, also if a purge has just zeroed it, and reports its damage.
 func (s *Store) readRecord(location segment.Location) ([]byte, error) {
+	content, err := s.readRecordOnce(location)
+	if errors.Is(err, engine.ErrCorrupt) {
+		if content = s.erased.find(location); content != nil {
+			return content, nil
+		}
+		s.repairer.reportDamage(location.GetSegment(), err)
+	}
+	return content, err
+}
+
+func (s *Store) readRecordOnce(location segment.Location) ([]byte, error) {
 	reader := takeLeafReader()
 	defer reader.release()
 	contents, err := reader.readRecords(s, s.backgroundReaders, []segment.Location{location})
-	if errors.Is(err, engine.ErrCorrupt) {
-		s.repairer.reportDamage(location.GetSegment(), err)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -184,6 +184,16 @@ func TestLeafThatThePeerHasChangedIsRepairedFromItsRecord(t *testing.T) {
 	}
 }
 
+func TestViewTakesADamagedLeafFromAPeer(t *testing.T) {
+	expected := newNumberModel(100)
+	store := loadStore(t, withPeers(newSmallOptions(), loadStore(t, newSmallOptions(), expected).ReadSubtree), expected)
+	damageLeaf(t, store, getNumberKey(1))
+	if checkDisk(t, store); store.GetStatistics().DamageCount != 1 {
+		t.Errorf("DamageCount is %d, expected 1", store.GetStatistics().DamageCount)
+	}
+	waitUntilRepaired(t, store)
+}
+
 func TestUnrepairedLeafFailsOnlyItsReadsUntilAPeerHasIt(t *testing.T) {
 	expected := newNumberModel(100)
 	peer := loadStore(t, newSmallOptions(), expected)

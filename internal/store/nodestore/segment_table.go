@@ -29,6 +29,8 @@ type segmentUsage struct {
 	isRemoved  bool
 	// isDamaged asks the repairer to select the segment.
 	isDamaged bool
+	// needsSearch means that the running purge has not found and planned the erasure of the segment's records yet.
+	needsSearch bool
 }
 
 // segmentState describes a sealed segment that no checkpoint has removed.
@@ -113,6 +115,12 @@ func (t *segmentTable) selectSegments(segments []segmentState) {
 	for _, selected := range segments {
 		t.getUsageLocked(selected.Number).isSelected = true
 	}
+}
+
+func (t *segmentTable) setNeedsSearch(number uint32, needsSearch bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getUsageLocked(number).needsSearch = needsSearch
 }
 
 // markDamaged reports whether the segment is neither removed nor marked already.

@@ -211,7 +211,7 @@ func (c *slicedCommit) LoadSubtrees(stubs []*node.Stub, subtrees []node.Referenc
 // evictLeaves writes and frees the leaves of stubs, which this commit has made. One that the disk does not take stays cached, and so
 // does one whose record may be damaged: no peer has the version between two slices.
 func (c *slicedCommit) evictLeaves(stubs []*node.Stub) {
-	writer := takeLeafWriter()
+	writer := c.store.takeLeafWriter()
 	defer writer.release()
 	for _, stub := range stubs {
 		subtree := stub.Subtree.Load()

@@ -60,14 +60,16 @@ type Store struct {
 	// changeBuffers holds the idle *changeBuffers by tree name.
 	changeBuffers sync.Map
 
-	cache    cache
-	recycler recycler
-	space    segmentTable
-	evictor  evictor
-	cleaner  cleaner
-	merger   leafMerger
-	repairer repairer
-	scrub    scrubProgress
+	cache         cache
+	recycler      recycler
+	space         segmentTable
+	evictor       evictor
+	cleaner       cleaner
+	merger        leafMerger
+	repairer      repairer
+	scrub         scrubProgress
+	erased        erasedRecords
+	fingerprinter atomic.Pointer[versionedFingerprinter]
 	// background ends with stopBackground, and workers counts the goroutines that use it.
 	background     context.Context
 	stopBackground context.CancelFunc
@@ -79,8 +81,8 @@ type Store struct {
 	savedVersion    uint32
 	saved           atomic.Pointer[indexlog.State]
 	// views has each open *View as a key.
-	views         sync.Map
-	leafLoadCount atomic.Int64
+	views                      sync.Map
+	leafLoadCount, zeroedBytes atomic.Int64
 }
 
 // Close releases the store and its views. It writes no checkpoint. Later reads that need the disk return ErrClosed.
@@ -136,6 +138,7 @@ func (s *Store) GetStatistics() engine.Statistics {
 		ResidentBytes: s.cache.getResidentBytes(), InnerBytes: s.cache.indexBytes.Load(),
 		SlabBytes: totalBytes, FreeBytes: totalBytes - s.cache.memory.GetUsedBytes(), DiskBytes: disk.DiskBytes,
 		PageLoadCount: s.leafLoadCount.Load(), ReadCount: disk.ReadCount, WrittenBytes: disk.WrittenBytes, CleanedBytes: s.cleaner.cleanedBytes.Load(),
+		ZeroedBytes: s.zeroedBytes.Load(),
 		DamageCount: s.repairer.damageCount.Load(), DamagedSegmentCount: int64(len(s.space.listDamaged())),
 		FetchCount: s.repairer.fetchCount.Load(), FetchedBytes: s.repairer.fetchedBytes.Load(),
 		ScrubbedBytes: s.scrub.totalBytes.Load(), ScrubPassBytes: s.scrub.passBytes.Load(), ScrubPassCount: s.scrub.passCount.Load(),

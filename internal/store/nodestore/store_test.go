@@ -23,7 +23,7 @@ func TestUseAfterClose(t *testing.T) {
 	requireErrorIs(t, closedView.Verify(t.Context()), engine.ErrClosed)
 	requireNoError(t, store.Close())
 	_, err := store.OpenView()
-	for _, err := range []error{err, openedView.Verify(t.Context()), store.Preload(t.Context()), store.Purge(t.Context()), store.Checkpoint(store.Latest(), nil)} {
+	for _, err := range []error{err, openedView.Verify(t.Context()), store.Preload(t.Context()), purgeTrees(t.Context(), store), store.Checkpoint(store.Latest(), nil)} {
 		requireErrorIs(t, err, engine.ErrClosed)
 	}
 	requireNoError(t, openedView.Close())
@@ -162,7 +162,7 @@ func TestConcurrentUse(t *testing.T) {
 		requireNoError(t, evictLeaves(t.Context(), store, int64(schedule.IntN(2)*schedule.IntN(40<<10))))
 	})
 	runUntilCanceled("purge", func(t *testing.T) {
-		if err := store.Purge(ctx, "counted"); ctx.Err() == nil {
+		if err := purgeTrees(ctx, store, "counted"); ctx.Err() == nil {
 			requireNoError(t, err)
 		}
 	})

@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -130,8 +131,8 @@ func (v *View) visitPartition(kind trie.Kind, partition *indexlog.Partition, vis
 type entryDecoder func(*leaf.Decoder, *node.Stub, []byte, trie.Kind) ([]trie.Leaf, error)
 
 // visitLeaves calls visit with the entries of each selected leaf of partition, in key order.
-func (v *View) visitLeaves(kind trie.Kind, partition *indexlog.Partition, isSelected func(trie.Label) bool, decode entryDecoder, visit func(entries []trie.Leaf) error) error {
-	return v.visitPartition(kind, partition, func(subtree node.Reference) error {
+func (v *View) visitLeaves(tree treeKey, partition *indexlog.Partition, isSelected func(trie.Label) bool, decode entryDecoder, visit func(entries []trie.Leaf) error) error {
+	return v.visitPartition(tree.kind, partition, func(subtree node.Reference) error {
 		store, reader := v.snapshot.store, takeLeafReader()
 		defer reader.release()
 		var loads []leafLoad
@@ -145,15 +146,23 @@ func (v *View) visitLeaves(kind trie.Kind, partition *indexlog.Partition, isSele
 			for _, load := range batch {
 				reader.locations = append(reader.locations, load.location)
 			}
-			contents, err := reader.readRecords(store, store.viewReaders, reader.locations)
-			for index := 0; index < len(contents) && err == nil; index++ {
-				var entries []trie.Leaf
-				if entries, err = decode(reader.decoder, batch[index].stub, contents[index], kind); err == nil {
+			contents, readErr := reader.readRecords(store, store.viewReaders, reader.locations)
+			for index, load := range batch {
+				entries, err := []trie.Leaf(nil), readErr
+				if err == nil {
+					entries, err = decode(reader.decoder, load.stub, contents[index], tree.kind)
+				}
+				if errors.Is(err, engine.ErrCorrupt) && !v.isClosed() {
+					ctx, cancel := store.repairer.startFetches()
+					entries, err = store.repairer.recoverLeaf(ctx, tree, load.stub, false)
+					cancel()
+				}
+				if err == nil {
 					err = visit(entries)
 				}
-			}
-			if err != nil {
-				return err
+				if err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -168,7 +177,7 @@ func (v *View) Verify(ctx context.Context) error {
 		for _, partition := range tree.Partitions {
 			if groupContext.Err() == nil {
 				group.Go(func() error {
-					return v.visitLeaves(tree.Kind, partition, func(trie.Label) bool { return true }, (*leaf.Decoder).DecodeEntries, func([]trie.Leaf) error { return groupContext.Err() })
+					return v.visitLeaves(treeKey{tree.Name, tree.Kind}, partition, func(trie.Label) bool { return true }, (*leaf.Decoder).DecodeEntries, func([]trie.Leaf) error { return groupContext.Err() })
 				})
 			}
 		}

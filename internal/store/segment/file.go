@@ -35,6 +35,9 @@ type file struct {
 	// stream appends to the file. It is nil once all that the file will hold is written.
 	stream atomic.Pointer[Stream]
 
+	// zeroMutex keeps a scan from reading a frame that is partly zeroed.
+	zeroMutex sync.RWMutex
+
 	// writeMutex serializes writes and syncs, as vfs.File requires, and guards the two fields below.
 	writeMutex            sync.Mutex
 	preallocatedBytes     int64

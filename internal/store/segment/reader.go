@@ -154,6 +154,8 @@ func (s *Set) readAligned(source *file, data []byte, offset int64) error {
 	s.readCount.Add(1)
 	err := s.use(func() error {
 		return retryRead(func() error {
+			source.zeroMutex.RLock()
+			defer source.zeroMutex.RUnlock()
 			_, err := source.ReadAt(data, offset)
 			return err
 		})

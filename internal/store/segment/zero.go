@@ -7,8 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// CanBeZeroed reports whether ZeroRecords would accept r now.
+func (r Record) CanBeZeroed() bool { return !r.file.isShared() }
+
 // ZeroRecords durably overwrites the content of records, which belong to one segment. No snapshot, view or manifest may use
-// them, and no Scan of that segment may run. After a crash or an error, any part of them may remain, and the call can be repeated.
+// them. After a crash or an error, any part of them may remain, and the call can be repeated.
 // It returns ErrMustRemove, and changes nothing, if the segment has a hard link in another directory.
 func (s *Set) ZeroRecords(records []Record) error {
 	if len(records) == 0 {
@@ -35,6 +38,8 @@ func (s *Set) ZeroRecords(records []Record) error {
 		if err != nil {
 			return err
 		}
+		target.zeroMutex.Lock()
+		defer target.zeroMutex.Unlock()
 		return errors.Join(zeroFrames(handle, records), handle.Close())
 	}))
 }
