@@ -1,0 +1,63 @@
+package operations
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+)
+
+// findLargestSegment returns the path of the file that has most of a stopped replica's leaves.
+func findLargestSegment(t *testing.T, process *cluster.Process) (largestPath string, largestBytes int64) {
+	paths, err := filepath.Glob(checkpoint.GetPaths(process.Directory).State + "/*.segment")
+	requireNoError(t, err)
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		if requireNoError(t, err); info.Size() > largestBytes {
+			largestPath, largestBytes = path, info.Size()
+		}
+	}
+	return largestPath, largestBytes
+}
+
+func TestDifferentDamageOnEveryVoterIsRepairedInPlace(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Settings: config.Settings{CheckpointInterval: config.Duration(time.Second)}})
+	for range 3 {
+		f.mustWriteProfiles(1000)
+	}
+	f.requireAcknowledged(0, 1, 2, 3)
+	requireNoError(t, f.Stop())
+	for index, process := range f.Replicas {
+		path, byteCount := findLargestSegment(t, process)
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		requireNoError(t, err)
+		_, err = file.WriteAt([]byte("damage"), byteCount*int64(1+index)/8)
+		requireNoError(t, errors.Join(err, file.Close()))
+	}
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0, 1, 2, 3)
+	f.mustWriteProfiles(10)
+	var fetchedBytes uint64
+	for index := range f.Replicas {
+		fetchedBytes += f.waitForStatus(index, "has repaired one segment and scrubbed all", func(status api.Status) bool {
+			integrity := status.Integrity
+			return integrity != nil && integrity.DamageFound == 1 && integrity.DamagedSegments == 0 && integrity.ScrubPasses > 0
+		}).Integrity.FetchedBytes
+	}
+	if fetchedBytes == 0 || fetchedBytes > 100_000 {
+		t.Errorf("the replicas fetched %d bytes, expected those of a few leaves", fetchedBytes)
+	}
+	requireContains(t, mustRunCommand(t, "status", "--cluster", f.ManifestPath()), "replica 3: damaged segments: 1 found, 0 not repaired yet")
+	requireNoError(t, f.Stop())
+	for _, process := range f.Replicas {
+		mustRunCommand(t, "check", "--dir", process.Directory)
+	}
+}
