@@ -83,7 +83,7 @@ func (e *execution) writeChangeStream(batch *store.Batch, latest *store.Snapshot
 	status.LastSequence += uint64(len(e.records))
 	last := changes.Summary{
 		Last: changes.Position{Height: e.height, Sequence: status.LastSequence}, Timestamp: e.timestamp,
-		NeedsPurge: slices.ContainsFunc(e.collections, func(c *collection) bool { return c.hasTakedown }),
+		NeedsPurge: slices.ContainsFunc(e.collections, func(c *collection) bool { return c.hasTakedown }) || slices.ContainsFunc(e.records, isTakedownRecord),
 	}
 	changes.EncodeLeaves(e.records, last, func(key []byte, value trie.Value) {
 		tree.Put(key, value)

@@ -42,6 +42,7 @@ func (e *execution) commit(target *store.Store) error {
 		e.pruneBefore(batch, target.Latest(), write.ResultsTree, e.getResultRetentionStart())
 	}
 	e.writeResults(batch)
+	e.writeFingerprints(batch)
 	e.recordError(e.writeChangeStream(batch, target.Latest()))
 	if writers.Wait(); e.err != nil {
 		return e.err

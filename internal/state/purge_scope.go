@@ -1,10 +1,48 @@
 package state
 
-import "github.com/proofjoin/proofjoin/internal/store"
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// fingerprintsTree has, from RulesVersion4 on, a key for each takedown operation: its height, the fingerprint of the document, and
+// the name of its collection as a key component. So a replica knows what to erase after a restart or a state sync too.
+const (
+	fingerprintsTree = "$fingerprints"
+	fingerprintBytes = 4
+)
+
+func isTakedownRecord(record changes.Record) bool { return record.Kind == changes.Takedown }
+
+// writeFingerprints adds the takedowns of the group to fingerprintsTree. No execution reads that, and its work is part of the operation's.
+func (e *execution) writeFingerprints(batch *store.Batch) {
+	for _, record := range e.records {
+		if e.rules >= RulesVersion4 && isTakedownRecord(record) {
+			key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, e.height), uint32(store.ComputeFingerprint(record.Key)))
+			batch.Tree(fingerprintsTree, trie.Plain).Put(append(key, getTakedownKey(record.Collection)...), nil)
+		}
+	}
+}
 
 // GetPurgeScope returns what a store must erase for the takedowns, and for the data that was dropped, after afterHeight and up to snapshot.
 func GetPurgeScope(snapshot *store.Snapshot, afterHeight uint64) (scope store.PurgeScope, err error) {
-	scope.Trees, err = ListTreesToPurge(snapshot, afterHeight)
-	scope.WholeTrees = scope.Trees
+	hasFingerprint := map[string]bool{}
+	keys := trie.Range{Start: binary.BigEndian.AppendUint64(nil, afterHeight+1)}
+	if err := snapshot.Tree(fingerprintsTree).ScanKeys(keys, false, 0, func(key []byte) bool {
+		scope.Fingerprints = append(scope.Fingerprints, store.Fingerprint(binary.BigEndian.Uint32(key[heightBytes:])))
+		hasFingerprint[string(schema.String.DecodeComponent(key[heightBytes+fingerprintBytes:]))] = true
+		return true
+	}); err != nil {
+		return scope, fmt.Errorf("read the fingerprints of the takedowns: %w", err)
+	}
+	if scope.WholeTrees, err = listTreesToPurge(snapshot, afterHeight, nil); err != nil {
+		return scope, err
+	}
+	scope.Trees, err = listTreesToPurge(snapshot, afterHeight, hasFingerprint)
 	return scope, err
 }

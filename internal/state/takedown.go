@@ -25,7 +25,9 @@ func (e *execution) takeDownDocument(d *document) {
 	e.setBody(d, nil, nil)
 	e.records = e.records[:recordCount] // The takedown stands for the deletion, also of an absent document.
 	e.recordChange(changes.Takedown, d.collection.Collection, d.key)
-	e.recordTakedown(d.collection)
+	if e.rules < RulesVersion4 { // Later versions call writeFingerprints.
+		e.recordTakedown(d.collection)
+	}
 }
 
 func (e *execution) recordTakedown(c *collection) {
@@ -50,9 +52,9 @@ func (e *execution) recordClearedTree(treeName string) {
 	e.writeLeaf(takedownsTree, schema.String.AppendComponent([]byte{clearedTreePrefix}, schema.Value(treeName)), binary.AppendUvarint(nil, e.height))
 }
 
-// ListTreesToPurge returns the trees that may have held bytes of a document that was taken down,
-// or of data that was dropped, after afterHeight and up to snapshot.
-func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, error) {
+// listTreesToPurge returns the trees that may have held bytes of a document that was taken down,
+// or of data that was dropped, after afterHeight and up to snapshot, or of one in a collection for which isIncluded is set.
+func listTreesToPurge(snapshot *store.Snapshot, afterHeight uint64, isIncluded map[string]bool) ([]string, error) {
 	current, err := LoadCatalog(snapshot)
 	if err != nil {
 		return nil, err
@@ -72,7 +74,7 @@ func ListTreesToPurge(snapshot *store.Snapshot, afterHeight uint64) ([]string, e
 		if err != nil {
 			return nil, fmt.Errorf("read the last takedown in %q: %w", c.Name, err)
 		}
-		if height, _ := binary.Uvarint(value.GetPart(0).Data); height <= afterHeight {
+		if height, _ := binary.Uvarint(value.GetPart(0).Data); height <= afterHeight && !isIncluded[c.Name] {
 			continue
 		}
 		trees = append(appendTreesWithCopies(trees, c), c.GetTiersTree())

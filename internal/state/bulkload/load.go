@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -92,6 +93,7 @@ func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shar
 		}
 	}
 	documentCount, err := deriveTrees(ctx, directory, genesis.Active, shards, options, func(tree derivedTree) error {
+		loader.Tree(tree.name, tree.kind).SetFingerprinter(state.NewFingerprinter(genesis))
 		return loader.LoadTree(tree.name, tree.kind, tree.visitEntries)
 	})
 	if err != nil {

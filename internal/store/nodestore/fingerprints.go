@@ -55,6 +55,11 @@ func (s *Store) SetFingerprinter(fingerprinter engine.Fingerprinter) {
 	s.fingerprinter.Store(&versionedFingerprinter{fingerprinter, s.Latest().version})
 }
 
+// SetFingerprinter declares that fingerprinter understands the entries that t will receive.
+func (t *TreeLoader) SetFingerprinter(fingerprinter engine.Fingerprinter) {
+	t.leaves.writer.getFingerprinter = func() engine.Fingerprinter { return fingerprinter }
+}
+
 // getFingerprinter returns nil, or the Fingerprinter for every leaf that the caller has obtained under its pin or hold.
 func (s *Store) getFingerprinter() engine.Fingerprinter {
 	if current := s.fingerprinter.Load(); current != nil && current.firstVersion <= s.recycler.firstVersion.Load() {
