@@ -68,7 +68,12 @@ func (s *server) openHTTP2Connection(c *connection) {
 	}
 	c.records.Conn, c.socket.isIdle = &h.records, true
 	var settings []byte
-	for _, setting := range []http2.Setting{{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount}, {ID: http2.SettingInitialWindowSize, Val: streamWindowBytes}} {
+	for _, setting := range []http2.Setting{
+		{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
+		{ID: http2.SettingInitialWindowSize, Val: streamWindowBytes},
+		// A header within this limit fits in a unit. A longer one would end the other streams too.
+		{ID: http2.SettingMaxHeaderListSize, Val: maxFrameBytes},
+	} {
 		settings = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(settings, uint16(setting.ID)), setting.Val)
 	}
 	h.mutex.Lock()

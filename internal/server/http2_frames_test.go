@@ -65,6 +65,7 @@ func TestHTTP2Frames(t *testing.T) {
 	f := startFrameFixture(t, 0)
 	overdue := f.connect(t)
 	overdue.sendHeader(1, api.QueryPath, len(f.feed))
+	t.Run("canceled waits", f.testCanceledWaits)
 	t.Run("any division of the input", f.testAnyDivisionOfTheInput)
 	t.Run("send windows", f.testSendWindows)
 	t.Run("blocked socket", f.testBlockedSocket)
@@ -73,7 +74,13 @@ func TestHTTP2Frames(t *testing.T) {
 	t.Run("stream limit", f.testStreamLimit)
 	t.Run("unread pings", f.testUnreadPings)
 	t.Run("random frames", f.testRandomFrames)
+	t.Run("random windows", f.testRandomWindows)
+	t.Run("concurrent uploads", f.testConcurrentUploads)
+	t.Run("oversized header", f.testOversizedHeader)
+	t.Run("header amplification", f.testHeaderAmplification)
 	overdue.requireOutcome(1, "503") // Its body does not arrive within readTimeout.
+	overdue.connection.Close()
+	f.waitForGauges(t, "connections 0", "transfer_bytes 0", "queued_reads 0")
 }
 
 func (f *frameFixture) testAnyDivisionOfTheInput(t *testing.T) {

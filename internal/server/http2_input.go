@@ -14,8 +14,11 @@ const (
 	frameHeaderBytes = 9
 	// maxUnitBytes limits a unit, which is a frame with its CONTINUATION frames.
 	maxUnitBytes = frameHeaderBytes + maxFrameBytes
-	// A connection that has more TLS records ready than maxWorkerRecordCount leaves the worker.
-	maxWorkerRecordCount = 16
+	// maxHeaderListBytes is above the advertised limit, because a longer field fails the whole connection, and not only its request.
+	maxHeaderListBytes = 2 * maxFrameBytes
+	// A connection leaves the worker once it has had maxWorkerInputBytes of input in one turn. A TLS record counts as a full
+	// one, and a header also with its decoded length, which can be 2,000 times that of its frame.
+	maxWorkerInputBytes = 16 * maxFrameBytes
 )
 
 // http2Input is what a connection keeps of its input while it is parked. It belongs to the owner of the socket.
@@ -24,6 +27,8 @@ type http2Input struct {
 	hasPreface    bool
 	// partialUnit is the start of a unit whose end has not arrived.
 	partialUnit []byte
+	// turnBytes is what counts against maxWorkerInputBytes.
+	turnBytes int
 }
 
 func newHTTP2Input() http2Input {
@@ -46,8 +51,7 @@ var frameParsers = sync.Pool{New: func() any {
 func (p *frameParser) resetFramer() {
 	p.framer = http2.NewFramer(nil, &p.unit)
 	p.framer.SetReuseFrames()
-	// It is above smallBodyBytes, because a longer field fails the whole connection, and not only its request.
-	p.framer.MaxHeaderListSize = 2 * maxFrameBytes
+	p.framer.MaxHeaderListSize = maxHeaderListBytes
 }
 
 // parse returns a frame that is valid until the next call.
@@ -84,7 +88,7 @@ func (h *http2Connection) readFrames() {
 	parser := frameParsers.Get().(*frameParser)
 	defer frameParsers.Put(parser)
 	input := append(parser.buffer[:0], h.input.partialUnit...)
-	for recordCount := 1; ; recordCount++ {
+	for h.input.turnBytes = 0; ; h.countInput(maxFrameBytes) {
 		count, readErr := c.tlsConnection.Read(input[len(input):cap(input)])
 		remainder, err := h.handleInput(parser, input[:len(input)+count])
 		isIdle := errors.Is(readErr, errIdle)
@@ -93,21 +97,23 @@ func (h *http2Connection) readFrames() {
 			h.close()
 			return
 		}
-		input = append(input[:0], remainder...)
-		current := c.worker
-		if !isIdle && (current == nil || recordCount < maxWorkerRecordCount) {
+		if input = append(input[:0], remainder...); !isIdle {
 			continue
 		}
 		// The next owner may run as soon as the socket is parked.
+		current := c.worker
 		h.input.partialUnit, c.worker = append([]byte(nil), input...), nil
-		if !isIdle {
-			go h.readFrames()
-			return
-		}
 		if c.socket.park() {
 			return
 		}
 		c.worker = current
+	}
+}
+
+// countInput keeps one connection from delaying the others of its worker.
+func (h *http2Connection) countInput(byteCount int) {
+	if h.input.turnBytes += byteCount; h.input.turnBytes >= maxWorkerInputBytes {
+		h.owner.leaveLoop()
 	}
 }
 
@@ -152,6 +158,7 @@ func (h *http2Connection) handleUnits(parser *frameParser, input []byte) (remain
 			// Only an invalid header field has a cause. Its block has been decoded, so the other streams can continue.
 			err, h.lastStreamID = nil, max(h.lastStreamID, streamErr.StreamID)
 			h.resetStream(streamErr.StreamID, streamErr.Code)
+			h.countInput(maxHeaderListBytes)
 		}
 		if err != nil {
 			return nil, err
@@ -192,6 +199,9 @@ func (h *http2Connection) handleFrame(frame http2.Frame) error {
 }
 
 func (h *http2Connection) handleHeaders(frame *http2.MetaHeadersFrame, stream *http2Stream) error {
+	for _, field := range frame.Fields {
+		h.countInput(int(field.Size()))
+	}
 	switch streamID := frame.StreamID; {
 	case streamID%2 == 0:
 		return http2.ConnectionError(http2.ErrCodeProtocol)

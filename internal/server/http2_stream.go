@@ -143,6 +143,8 @@ func (h *http2Stream) acquireShare(now time.Time) (isAdmitted bool) {
 	if c.extraWeight = h.getInputCapacity() / config.ConnectionBytes; isCovered {
 		c.extraWeight--
 	}
+	// The parent no longer waits for its client, or the stream could evict it. flushAndUnlock corrects this if it still does.
+	parent.owner.waitStart.Store(0)
 	if c.getWeight() > 0 && !parent.server.limit.admitStream(now, c.client) {
 		return false
 	}

@@ -34,7 +34,7 @@ func (s *server) handleWait(r *request) error {
 		return refuseMalformed(err)
 	}
 	r.read.QueryRequest = api.QueryRequest{Root: decoded.Root, Template: decoded.Template, Arguments: decoded.Arguments, Cursor: decoded.Cursor}
-	waiter := &watch.Waiter{Height: decoded.Root.MinHeight, Deadline: r.arrival.Add(decoded.Timeout)}
+	waiter := &watch.Waiter{Height: decoded.Root.MinHeight, Deadline: r.arrival.Add(decoded.Timeout), Canceled: r.connection.ctx.Done()}
 	waiter.Reads.AddKeys(schema.Tree, []byte(schema.TreeKey))
 	if len(decoded.Template) == 0 && len(decoded.Collections) == 0 {
 		waiter.Reads.AddRanges(changes.Tree, trie.Range{})

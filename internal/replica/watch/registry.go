@@ -25,6 +25,8 @@ type Waiter struct {
 	Reads    ReadSet
 	Height   uint64
 	Deadline time.Time
+	// Canceled may be nil. Once it is closed, the next Registry.Release finishes the waiter.
+	Canceled <-chan struct{}
 	// Finish is called once, by Registry.Release or Registry.ReleaseAll. It must not block.
 	Finish func(cause error)
 }
@@ -98,12 +100,17 @@ func (r *Registry) GetWaiterCount() int {
 	return r.waiterCount
 }
 
-// Release finishes the waiters whose deadline has passed, or whose reads may have changed up to height.
+// Release finishes the waiters that are canceled, whose deadline has passed, or whose reads may have changed up to height.
 func (r *Registry) Release(now time.Time, height uint64) {
 	r.mutex.Lock()
 	history, lastHeight := r.history, r.lastHeight
 	r.mutex.Unlock()
 	r.releaseIf(nil, func(waiter *Waiter) bool {
+		select {
+		case <-waiter.Canceled:
+			return true
+		default:
+		}
 		for ; waiter.Height < height; waiter.Height++ {
 			// age wraps around for a block that the history has not reached.
 			if age := lastHeight - (waiter.Height + 1); age >= uint64(len(history)) || waiter.Reads.overlaps(history[len(history)-1-int(age)]) {
