@@ -182,6 +182,7 @@ func (b Builder) Join(name string, joined Builder) Builder {
 
 // Exclude drops each row for which excluded finds a document, and proves each exclusion. If excluded has
 // joins, it only leads to them, and the row is dropped if one of those finds a document.
+// In a list of primary keys, an excluded row keeps its index and does not exist.
 func (b Builder) Exclude(excluded Builder) Builder {
 	node := b.adoptNode("", excluded)
 	b.template.Exclude = append(slices.Clip(b.template.Exclude), node)

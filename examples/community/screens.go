@@ -96,9 +96,10 @@ func buildLikes() pj.Query {
 	return selectNewest(selectOwn("likes"), pageSize).Join("liked", joinAll(pj.From("posts").Where("id", pj.Equal, pj.Parent("post")))).Build()
 }
 
-// buildPermalink has the posts of the list "ids", in that order. Another service may rank them.
+// buildPermalink has the posts of the list "ids", in that order. Another service may rank them, and cannot
+// slip in a hidden one.
 func buildPermalink() pj.Query {
-	return joinAll(pj.From("posts").Where("id", pj.In, pj.Parameter("ids"))).Build()
+	return joinAll(excludeHidden(pj.From("posts").Where("id", pj.In, pj.Parameter("ids")))).Build()
 }
 
 // listScreens binds each screen to the sample data.
@@ -109,7 +110,7 @@ func listScreens(viewer string) []screen {
 		{"profile", buildProfile().Bind("handle", "bruno")},
 		{"thread", buildThread().Bind("post", "p01")},
 		{"likes", buildLikes()},
-		{"permalink", buildPermalink().Bind("ids", []string{"p05", "p99", "p02"})},
+		{"permalink", buildPermalink().Bind("ids", []string{"p05", "p99", "p02", "p06", "p03"})},
 	}
 	for index := range screens {
 		screens[index].query = screens[index].query.Bind("viewer", viewer)

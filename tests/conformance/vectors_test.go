@@ -123,7 +123,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 		"certificates": generateCertificateVectors, "requests": generateRequestVectors, "receipts": generateReceiptVectors,
 		"sequences": generateSequenceVectors, "cursors": generateCursorVectors, "deltas": generateDeltaVectors,
 		"changes": generateChangeVectors, "compact": generateCompactVectors, "planning": generatePlanningVectors,
-		"hidden_fields": generateHiddenFieldVectors, "activity": generateActivityVectors,
+		"hidden_fields": generateHiddenFieldVectors, "activity": generateActivityVectors, "key_lists": generateKeyListVectors,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

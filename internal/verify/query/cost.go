@@ -54,7 +54,7 @@ func (e *Executor) estimateCost(nodes []*node) int64 {
 	for _, n := range nodes {
 		ranges, rows := int64(e.getMaxRanges(n)), int64(e.getMaxRows(n))
 		if n.operator != scanOperator {
-			cost += ranges + rows*e.estimateCost(n.joins)
+			cost += ranges + rows*(e.estimateCost(n.excludes)+e.estimateCost(n.joins))
 			continue
 		}
 		rounds, examined := int64(1), rows

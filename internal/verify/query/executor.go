@@ -194,7 +194,7 @@ func (e *Executor) runNode(n *node, parents []row) (err error) {
 }
 
 func (e *Executor) needsRows(n *node) bool {
-	return !e.isProving || len(n.joins) > 0 || n.isExclusion || n.isListSource
+	return !e.isProving || len(n.joins) > 0 || len(n.excludes) > 0 || n.isExclusion || n.isListSource
 }
 
 func readEmbedded(embedded *schema.Embedded, state *nodeState, parents []row) {

@@ -35,6 +35,9 @@ func (p planner) planJoinIndex() {
 	}
 	for _, n := range p.nodes {
 		n.parts, n.filterParts = collectParts(n.joins, ownOrigin, 0), collectParts(n.excludes, ownOrigin, 0)
+		if n.operator == lookupOperator {
+			n.parts |= n.filterParts
+		}
 	}
 	for _, n := range p.nodes {
 		if n.operator != lookupOperator || n.embedded != nil || n.isExclusion {

@@ -37,6 +37,21 @@ func (e *Executor) runLookup(n *node, state *nodeState, parents []row) error {
 	for position, index := range e.indexes {
 		state.rows[index].parts, state.rows[index].source = e.entries[position].Parts, fromPrimary
 	}
+	return e.hideExcludedRows(n, state.rows)
+}
+
+// hideExcludedRows makes each row of a list of keys absent if an exclusion of n matches it, so that the others keep their indexes.
+func (e *Executor) hideExcludedRows(n *node, rows []row) error {
+	for _, exclusion := range n.excludes {
+		if err := e.runNode(exclusion, rows); err != nil {
+			return err
+		}
+	}
+	for index := 0; len(n.excludes) > 0 && index < len(rows); index++ {
+		if e.findsDocument(n.excludes, index) {
+			rows[index].parts = nil
+		}
+	}
 	return nil
 }
 

@@ -127,7 +127,7 @@ func (e naiveEvaluator) findsDocument(exclusions []*querytest.Node, parent field
 	})
 }
 
-// listRows returns the rows of n, with nil for an absent document of a key list.
+// listRows returns the rows of n, with nil for an absent or excluded document of a key list.
 func (e naiveEvaluator) listRows(n *querytest.Node, parent fields) (rows []fields, isTruncated bool) {
 	if n.IsKeyList {
 		where := slices.Clone(n.Where)
@@ -137,7 +137,8 @@ func (e naiveEvaluator) listRows(n *querytest.Node, parent fields) (rows []field
 		}
 		for _, operand := range e.getOperands(n.Where[listIndex], parent) {
 			where[listIndex] = query.Condition{Field: where[listIndex].Field, Op: query.Equal, Value: operand}
-			rows = append(rows, append(e.findMatches(n, where, parent), nil)[0])
+			matches := slices.DeleteFunc(e.findMatches(n, where, parent), func(row fields) bool { return e.findsDocument(n.Excludes, row) })
+			rows = append(rows, append(matches, nil)[0])
 		}
 		return rows, false
 	}

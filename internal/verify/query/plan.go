@@ -29,7 +29,7 @@ type Plan struct {
 type operator uint8
 
 const (
-	// lookupOperator reads primary keys, and has a row for each, even if the document is absent.
+	// lookupOperator reads primary keys, and has a row for each, even if the document is absent or excluded.
 	lookupOperator operator = iota
 	// scanOperator reads a range, or merges one range for each element of a list.
 	scanOperator
@@ -237,10 +237,10 @@ func (p planner) planAccess(n *node, definition *Node, conditions []*condition) 
 		return err
 	}
 	if n.operator == scanOperator && n.index.Number == 0 && len(n.equalities) == len(n.index.Columns) {
-		if n.list != nil && (hasPaging || hasExcludes) {
-			return errors.New("a list of primary keys is returned whole and in its own order, so it takes no descending, limit, offset or exclude")
+		if n.list != nil && (hasPaging || n.scanLimit != 0) {
+			return errors.New("a list of primary keys is returned whole and in its own order, so it takes no descending, limit, offset or scan_limit")
 		}
-		if !hasExcludes {
+		if n.list != nil || !hasExcludes {
 			n.operator = lookupOperator
 		}
 	}

@@ -22,7 +22,7 @@ func TestRandomQueriesMatchNaiveEvaluator(t *testing.T) {
 		t.Skip("too slow for short mode")
 	}
 	checkRandomQueries(t, querytest.NewGenerator, *schemaCount,
-		"lookup", "scan", "merge", "aggregate", "embedded", "pinned", "reused", "copy", "exclusion", "joined exclusion", "truncation", "offset")
+		"lookup", "scan", "merge", "aggregate", "embedded", "pinned", "reused", "copy", "exclusion", "joined exclusion", "key list exclusion", "truncation", "offset")
 }
 
 func TestRandomTimelinesMatchNaiveEvaluator(t *testing.T) {
@@ -83,7 +83,8 @@ func recordCoverage(coverage map[string]int, result query.Result, page *querytes
 	}
 	for name, isUsed := range map[string]bool{
 		"exclusion": page.Excludes != nil, "truncation": result.Page().IsTruncated(), "offset": page.Offset > 0,
-		"joined exclusion": slices.ContainsFunc(page.Excludes, func(n *querytest.Node) bool { return n.Joins != nil }),
+		"key list exclusion": page.IsKeyList && page.Excludes != nil,
+		"joined exclusion":   slices.ContainsFunc(page.Excludes, func(n *querytest.Node) bool { return n.Joins != nil }),
 	} {
 		if isUsed {
 			coverage[name] += result.Page().Len()

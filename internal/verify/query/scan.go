@@ -228,11 +228,11 @@ func (s scan) filterBatch(keptCount, limit int, examined *extent) error {
 }
 
 // findsDocument reports whether one of exclusions has a document for this parent row, at the end of its joins.
-func (s scan) findsDocument(exclusions []*node, parentIndex int) bool {
+func (e *Executor) findsDocument(exclusions []*node, parentIndex int) bool {
 	for _, exclusion := range exclusions {
-		state := &s.states[exclusion.number]
+		state := &e.states[exclusion.number]
 		for index := int(state.spans[parentIndex].start); index < int(state.spans[parentIndex].end); index++ {
-			if state.rows[index].parts != nil && (len(exclusion.joins) == 0 || s.findsDocument(exclusion.joins, index)) {
+			if state.rows[index].parts != nil && (len(exclusion.joins) == 0 || e.findsDocument(exclusion.joins, index)) {
 				return true
 			}
 		}

@@ -301,6 +301,10 @@ func (g *Generator) generateAccess(parent *schema.Collection) *Node {
 	if n.OrderBy = n.Order; list != nil || g.draw(0.5) {
 		n.Index, n.OrderBy = index.Name, n.Order[:g.IntN(len(n.Order)+1)]
 	}
+	for n.IsKeyList && g.draw(0.5) {
+		exclusion := g.generateExclusion(index.Collection, 2)
+		n.Excludes, n.Exclude = append(n.Excludes, exclusion), append(n.Exclude, exclusion.Node)
+	}
 	if n.IsKeyList || n.IsSingle && g.draw(0.7) {
 		return n
 	}

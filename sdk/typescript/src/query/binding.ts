@@ -79,7 +79,7 @@ export class Binding {
     const rangeCount = this.countRanges(node);
     const rowCount = this.countRows(node);
     const joinCost = rowCount * this.sumCosts(node.joins);
-    if (node.operator !== "scan") return rangeCount + joinCost;
+    if (node.operator !== "scan") return rangeCount + rowCount * this.sumCosts(node.exclusions) + joinCost;
     const copyCount = node.list?.field.type === "string_array" ? Math.min(rangeCount, node.list.field.max_items) : 1;
     if (node.exclusions.length === 0) return rangeCount + rowCount * copyCount + joinCost;
     const budget = this.getScanBudget(node);

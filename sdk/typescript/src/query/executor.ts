@@ -33,7 +33,7 @@ export interface Match {
 
 /** What a node finds for one parent row. */
 export class Group {
-  /** An absent document of a lookup is null. */
+  /** An absent or excluded document of a lookup is null. */
   rows: (Match | null)[] = [];
   count = 0;
   sum = 0n;
@@ -228,7 +228,25 @@ class Executor {
         group.rows.push(provenRow && { ...provenRow, origin: undefined, joins: [] });
       }
     }
+    if (node.exclusions.length > 0) this.hideExcludedRows(node, groups);
     return groups;
+  }
+
+  /** Replaces each row of a list of keys by null if an exclusion matches it, so that the others keep their indexes. */
+  private hideExcludedRows(node: PlanNode, groups: readonly Group[]): void {
+    const candidates = groups.flatMap(({ rows }) => rows).filter((row) => row !== null);
+    const excluded = this.findExcluded(node, candidates);
+    for (const group of groups) group.rows = group.rows.map((row) => (row && excluded.has(row) ? null : row));
+  }
+
+  /** Returns those of `candidates` that an exclusion of `node` matches. */
+  private findExcluded(node: PlanNode, candidates: readonly Match[]): Set<Match> {
+    const findings = node.exclusions.map((exclusion) => {
+      const groups = this.findGroups(exclusion, candidates);
+      this.runJoins(exclusion, groups);
+      return groups;
+    });
+    return new Set(candidates.filter((_, index) => findings.some((groups) => findsDocument(groups[index] as Group))));
   }
 
   /** Returns the copy of a primary entry if the proof has one in the frequent tree, whose keys start with a tier of one byte. */
@@ -302,11 +320,7 @@ class Executor {
       );
       group.hasMore = batch.length === count;
       const candidates = batch.map((entry) => this.openEntry(node, entry));
-      const findings = node.exclusions.map((exclusion) => {
-        const groups = this.findGroups(exclusion, candidates);
-        this.runJoins(exclusion, groups);
-        return groups;
-      });
+      const excluded = this.findExcluded(node, candidates);
       for (const [index, entry] of batch.entries()) {
         if (kept.length === limit) {
           group.hasMore = true;
@@ -314,7 +328,7 @@ class Executor {
         }
         group.first ??= entry;
         group.last = entry;
-        if (!findings.some((groups) => findsDocument(groups[index] as Group))) kept.push(entry);
+        if (!excluded.has(candidates[index] as Match)) kept.push(entry);
       }
     }
     return reader.reopen(kept, node.parts);

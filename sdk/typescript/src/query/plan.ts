@@ -50,6 +50,7 @@ class Planner {
     if (!this.bypassesJoinIndex) for (const join of node.joins) join.boundingCount = findBoundingCount(join, node);
     node.parts = findNeededParts(node.joins, node.index, 0);
     node.filterParts = findNeededParts(node.exclusions, node.index, 0);
+    if (node.operator === "lookup") node.parts |= node.filterParts;
     return node;
   }
 
@@ -81,8 +82,8 @@ class Planner {
     const index = embedded ? collection.indexes[0] : (servingIndex ?? rejectMissingIndex(demand, path));
     const coversKey = collection.primaryKey.every((keyField) => equalities.some(({ field }) => field === keyField));
     const isKeyAccess = index.isPrimary && coversKey && !isAggregate;
-    if (isKeyAccess && list) forbidKeys(source, ["descending", "limit", "offset", "exclude"], `${path} is a lookup of a list of keys`);
-    const operator = embedded ? "embedded" : isAggregate ? "aggregate" : isKeyAccess && !source.exclude ? "lookup" : "scan";
+    if (isKeyAccess && list) forbidKeys(source, ["descending", "limit", "offset", "scan_limit"], `${path} is a lookup of a list of keys`);
+    const operator = embedded ? "embedded" : isAggregate ? "aggregate" : isKeyAccess && (list || !source.exclude) ? "lookup" : "scan";
     const findColumn = (predicate: Predicate) => index.columns.findIndex(({ field }) => field === predicate.field);
     const operand = equalities[0]?.operand;
     const mayFollowPin = operator === "lookup" && !list && !this.bypassesJoinIndex && equalities.length === 1;
