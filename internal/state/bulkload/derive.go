@@ -131,11 +131,26 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	return d.documentCount.Load(), err
 }
 
-// estimateIndexSizes assumes that each index has the key and the body of each document. It omits pins and embedded counts.
+// estimatePinBytes assumes that referrers are spread evenly over their targets, and that a path through another document is rare.
+func (d *derivation) estimatePinBytes(t *table) (byteCount uint64) {
+	for _, pin := range t.Pins {
+		if target := d.tables[pin.Target.Number]; pin.Parent == nil && target != t {
+			targetCount := target.readCount.Load()
+			byteCount += min(t.readCount.Load(), targetCount*uint64(pin.Limit)) * (target.readBytes.Load() / max(targetCount, 1))
+		}
+	}
+	return byteCount
+}
+
+// estimateIndexSizes assumes that each index has the key and the body of each document. It omits embedded counts.
 func (d *derivation) estimateIndexSizes() (sizes []store.TreeSize) {
 	for _, t := range d.tables {
 		for _, index := range t.Indexes {
-			sizes = append(sizes, store.TreeSize{Name: index.Tree, Kind: index.Kind, EntryCount: t.readCount.Load(), ByteCount: t.readBytes.Load()})
+			size := store.TreeSize{Name: index.Tree, Kind: index.Kind, EntryCount: t.readCount.Load(), ByteCount: t.readBytes.Load()}
+			if index.CarriesPins {
+				size.ByteCount += d.estimatePinBytes(t)
+			}
+			sizes = append(sizes, size)
 		}
 	}
 	return sizes

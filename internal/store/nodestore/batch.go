@@ -129,7 +129,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if b.base.version == math.MaxUint32-1 {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
-	if !s.IsResident() {
+	if !s.IsResident() && !s.cache.isCongested() {
 		b.prefetchLeaves()
 	}
 	s.writerMutex.Lock()
@@ -137,15 +137,11 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if latest := s.Latest(); latest != b.base {
 		return nil, fmt.Errorf("batch started at version %d, expected the latest version %d", b.base.version, latest.version)
 	}
-	writer := s.writers.Load().dense
-	if s.prefersSparse() {
-		writer = s.writers.Load().sparse
-	}
 	// The largest start first, because the slowest tree decides when the commit ends.
 	trees := slices.SortedFunc(maps.Values(b.trees), func(a, b *BatchTree) int { return len(b.changes) - len(a.changes) })
 	var group errgroup.Group
 	for _, tree := range trees {
-		group.Go(func() error { return tree.commit(writer) })
+		group.Go(func() error { return tree.commit(s.getWriter(tree.name)) })
 	}
 	s.recycler.recycleExpired(0)
 	if err := group.Wait(); err != nil {
@@ -196,11 +192,14 @@ func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {
 	return nil
 }
 
-// commitAtOnce returns errCacheFull unless the cache has room for the leaves that it has to load.
+// commitAtOnce returns errCacheFull if it has to load leaves, and the cache is congested or has no room for them.
 func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer) error {
 	base := t.base.snapshot
 	source := takeSource(base, t.treeKey, commitRead)
 	defer source.release()
+	if base.store.cache.isCongested() {
+		source.budgetBytes = new(atomic.Int64)
+	}
 	root := t.base.state.getRoot()
 	root.Kind = t.kind
 	result, err := writer.Commit(root, t.changes, base.version+1, source)

@@ -93,6 +93,12 @@ func (c *cache) recordCommit(now time.Time, replacedBytes, turnoverBytes int64) 
 	c.evictIfNeeded()
 }
 
+// isCongested reports whether so much memory waits for old snapshots that the cache should take fewer leaves. Each one that it takes
+// evicts another, whose memory is free only some blocks later. So caching every miss can leave no memory for the leaves in use.
+func (c *cache) isCongested() bool {
+	return c.retiredBytes.Load() > (c.getMaxUsedBytes()-c.indexBytes.Load())/4
+}
+
 // reserveLoad counts a load of byteCount bytes until finishLoad, unless all blocks would then exceed maxBytes.
 func (c *cache) reserveLoad(byteCount, maxBytes int64) bool {
 	if c.loadingBytes.Add(byteCount)+c.memory.GetUsedBytes() > maxBytes {

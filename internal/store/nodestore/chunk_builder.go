@@ -3,7 +3,6 @@ package nodestore
 import (
 	"bytes"
 	"fmt"
-	"unsafe"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
@@ -22,7 +21,8 @@ type chunkBuilder struct {
 	stream   *segment.Stream
 	writer   leafWriter
 	builder  fragment.Builder
-	memory   chunkMemory
+	// memory has the new leaves of one chunk.
+	memory scratchAllocator
 
 	entries entryCutter
 	// keptLeaves is those of the difference that are not in leaves yet.
@@ -30,33 +30,6 @@ type chunkBuilder struct {
 	// leaves has the chunk's leaves so far. newLeaves has, in order, the content of those without a location.
 	leaves    []indexlog.Leaf
 	newLeaves []node.Reference
-}
-
-// chunkMemory is the node.Allocator of a chunk's new leaves. The next chunk overwrites them.
-type chunkMemory struct {
-	blocks [][]uint64
-	// free is the rest of the last of the first usedCount blocks.
-	usedCount int
-	free      []uint64
-}
-
-// Allocate implements node.Allocator.
-func (m *chunkMemory) Allocate(byteCount int) unsafe.Pointer {
-	const blockWordCount = 32 << 10
-	wordCount := (byteCount + 7) / 8
-	if wordCount > len(m.free) {
-		if m.usedCount == len(m.blocks) {
-			m.blocks = append(m.blocks, nil)
-		}
-		if wordCount > len(m.blocks[m.usedCount]) {
-			m.blocks[m.usedCount] = make([]uint64, max(wordCount, blockWordCount))
-		}
-		m.free = m.blocks[m.usedCount]
-		m.usedCount++
-	}
-	block := unsafe.Pointer(&m.free[0])
-	m.free = m.free[wordCount:]
-	return block
 }
 
 // writeChunk returns the partitions of the plan of difference, for whose request chunk is the untrusted answer.
@@ -95,9 +68,9 @@ func (b *chunkBuilder) writeChunk(difference *chunkDifference, chunk []byte) (pa
 // buildLeaves sets b.leaves, and returns where each subtree ends in it, except those whose partitions are kept.
 func (b *chunkBuilder) buildLeaves(difference *chunkDifference, chunk []byte) (subtreeEnds []int, err error) {
 	plan := difference.plan
-	b.memory.usedCount, b.memory.free = 0, nil
+	b.memory.release()
 	b.builder.Allocator, b.builder.Kind, b.builder.Limit, b.builder.AllowsSparse = &b.memory, plan.Kind, node.GetDefaultLimits().Fragment, true
-	b.entries = entryCutter{cutter: cutter[trie.Leaf]{limit: b.importer.leafLimit, emit: b.buildLeaf}}
+	b.entries = entryCutter{cutter: cutter[trie.Leaf]{limit: b.importer.limits.getLeafLimit(b.importer.leafLimits, plan.TreeName), emit: b.buildLeaf}}
 	b.keptLeaves, b.leaves, b.newLeaves = difference.keptLeaves, b.leaves[:0], b.newLeaves[:0]
 	var subtrees []transfer.Subtree
 	for index, kept := range difference.keptPartitions {

@@ -80,6 +80,8 @@ type leafUse struct {
 	// byteCount is the size of the leaf. The paths of a pruned one expire individually, so unitBytes is the size of one.
 	byteCount, unitBytes int64
 	isHit                bool
+	// hasUsedPath means that a search has ended in a whole leaf.
+	hasUsedPath bool
 	// pruned is nil for a whole leaf.
 	pruned *fragment.Fragment
 }
@@ -100,6 +102,7 @@ func takeUse(stub *node.Stub, state leafState) leafUse {
 	if fragment.CollectUsage(&summary, subtree); summary.IsScanned {
 		use.form = scannedFlag
 	}
+	use.hasUsedPath = summary.UsedCount > 0
 	// The pruned leaf would have served a known path. But an unsaved leaf cannot be pruned without a write.
 	use.isHit = summary.IsScanned || summary.NewCount > 0 || summary.UsedCount >= busyPathCount || stub.GetLocation() == 0
 	return use
@@ -112,6 +115,8 @@ const (
 	keepLeaf verdict = iota
 	// trimLeaf removes the paths of a pruned leaf that are no longer marked.
 	trimLeaf
+	// pruneLeaf is expireLeaf for a whole leaf whose known paths are in use. It stays if they have no pruned form.
+	pruneLeaf
 	// expireLeaf prunes a whole leaf, and evicts a pruned one. If that fails, the leaf gets another lifetime.
 	expireLeaf
 )
@@ -132,7 +137,9 @@ func (p *evictionPolicy) visitLeaf(due dueLeaf) (result verdict) {
 		state |= secondHalfFlag
 	case !use.isHit && !state.has(earlyHitFlag):
 		state &= classMask
-		result = expireLeaf
+		if result = expireLeaf; use.hasUsedPath {
+			result = pruneLeaf
+		}
 	default:
 		state = state&scannedFlag | use.form | min(state&levelMask+levelUnit, levelMask)
 		if use.pruned != nil && use.pruned.ForgetUnusedPaths() {

@@ -124,11 +124,14 @@ func (e *evictor) planEviction(due dueLeaf, verdict verdict, canWrite bool) (upd
 	update = leafUpdate{tree: due.tree, stub: stub, evicts: true}
 	e.allocator.Allocated = e.allocator.Allocated[:0]
 	e.builder.Kind = due.tree.kind
-	if subtree := stub.Subtree.Load(); subtree != 0 && verdict == expireLeaf {
+	if subtree := stub.Subtree.Load(); subtree != 0 && verdict >= pruneLeaf {
 		freedBytes = estimateCachedBytes(stub)
+		update.pruned = e.builder.Prune(subtree, int(freedBytes/2)) // A larger one would not be worth its time.
+		if update.pruned == 0 && verdict == pruneLeaf {
+			return leafUpdate{tree: due.tree, stub: stub}, 0
+		}
 		update.evictsWhole = true
 		update.needsRecord = stub.GetLocation() == 0 || canWrite && len(stub.GetDelta()) >= s.limits.MergedDeltaBytes
-		update.pruned = e.builder.Prune(subtree, int(freedBytes/2)) // A larger one would not be worth its time.
 	} else if old := stub.Pruned.Load(); old != 0 {
 		freedBytes = getPrunedBytes(old)
 		if verdict == trimLeaf {

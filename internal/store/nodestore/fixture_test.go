@@ -176,9 +176,13 @@ func mergeLeaves(ctx context.Context, store *Store, factor int) (err error) {
 	}
 	defer store.cleaner.runLock.Release(1)
 	limit := node.SizeLimit{EntryCount: factor * store.limits.Leaf.EntryCount, ByteCount: factor * store.limits.Leaf.ByteCount}
+	limits := leafLimits{}
+	for name := range store.Latest().trees {
+		limits[name] = limit
+	}
 	var position sweep
 	for isFinished := false; !isFinished && err == nil; {
-		isFinished, err = store.merger.runStep(&position, limit)
+		isFinished, err = store.merger.runStep(&position, limits)
 	}
 	return err
 }

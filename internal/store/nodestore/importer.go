@@ -8,7 +8,6 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
-	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -22,7 +21,7 @@ import (
 type Importer struct {
 	segments    *segment.Set
 	limits      Limits
-	leafLimit   node.SizeLimit
+	leafLimits  leafLimits
 	indexStream *segment.Stream
 	root        trie.Hash
 	plans       []transfer.Plan
@@ -66,7 +65,7 @@ func NewImporter(directory string, options engine.Options, root trie.Hash, manif
 	}
 	limits := getLimits(options)
 	i := &Importer{
-		segments: segments, limits: limits, leafLimit: limits.selectLeafLimit(transfer.SumTreeSizes(plans), options.CacheBytes), indexStream: segments.NewStream(),
+		segments: segments, limits: limits, leafLimits: limits.raiseLeafLimits(nil, transfer.SumTreeSizes(plans), options.CacheBytes), indexStream: segments.NewStream(),
 		root: root, plans: plans, saved: saved, base: importBase{segments: segments, state: indexlog.State{Trees: saved.Trees}},
 		results: make([][]*indexlog.Partition, len(plans)), needsWholeChunk: make([]bool, len(plans)),
 	}

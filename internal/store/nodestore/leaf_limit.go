@@ -1,6 +1,10 @@
 package nodestore
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
@@ -20,49 +24,87 @@ func resolveOptions(options engine.Options) engine.Options {
 // getMaxIndexBytes returns the share of a cache above which the indexes, without their deltas, are worth larger leaves.
 func getMaxIndexBytes(cacheBytes int64) int64 { return cacheBytes * 2 / 5 }
 
-// selectLeafLimit returns l.Leaf, doubled until the indexes of trees would fit in their share of cacheBytes or it has reached
-// l.MaxLeafBytes. A miss costs time and memory in proportion to the limit, and the indexes, which cannot be evicted, in inverse
-// proportion. See journal/index-size.md.
-func (l Limits) selectLeafLimit(trees []engine.TreeSize, cacheBytes int64) node.SizeLimit {
-	limit := l.Leaf
-	for limit.ByteCount < l.MaxLeafBytes && estimateIndexBytes(trees, limit) > getMaxIndexBytes(cacheBytes) {
-		limit.EntryCount *= 2
-		limit.ByteCount *= 2
-	}
-	return limit
+// leafLimits has the limit of each tree whose leaves are larger than Limits.Leaf.
+type leafLimits map[string]node.SizeLimit
+
+func (l Limits) getLeafLimit(raised leafLimits, treeName string) node.SizeLimit {
+	return cmp.Or(raised[treeName], l.Leaf)
 }
 
-// estimateIndexBytes returns about the size of the indexes of trees, without deltas, if their leaves were cut at limit.
-func estimateIndexBytes(trees []engine.TreeSize, limit node.SizeLimit) (byteCount int64) {
+// raiseLeafLimits returns current with limits doubled, up to l.MaxLeafBytes, until the indexes of trees would fit in their share of cacheBytes.
+// A miss costs time and memory in proportion to the limit, and an index, which cannot be evicted, in inverse proportion. So each doubling
+// goes to the tree that saves the most for each byte that it adds to a leaf, and small trees keep small leaves. See journal/index-size.md.
+func (l Limits) raiseLeafLimits(current leafLimits, trees []engine.TreeSize, cacheBytes int64) leafLimits {
+	raised := leafLimits{}
+	maps.Copy(raised, current)
+	for {
+		var totalBytes, bestGain int64
+		for _, tree := range trees {
+			totalBytes += estimateIndexBytes(tree, l.getLeafLimit(raised, tree.Name))
+		}
+		if totalBytes <= getMaxIndexBytes(cacheBytes) {
+			return raised
+		}
+		var bestName string
+		for _, tree := range trees {
+			limit := l.getLeafLimit(raised, tree.Name)
+			byteCount := estimateIndexBytes(tree, limit)
+			// All indexes below a quarter of the mean cannot save enough to be worth their slower misses.
+			canGrow := limit.ByteCount < l.MaxLeafBytes && 4*byteCount*int64(len(trees)) >= totalBytes
+			if gain := byteCount * int64(l.Leaf.ByteCount) / int64(limit.ByteCount); canGrow && gain > bestGain {
+				bestGain, bestName = gain, tree.Name
+			}
+		}
+		if bestGain == 0 {
+			return raised
+		}
+		limit := l.getLeafLimit(raised, bestName)
+		raised[bestName] = node.SizeLimit{EntryCount: 2 * limit.EntryCount, ByteCount: 2 * limit.ByteCount}
+	}
+}
+
+// estimateIndexBytes returns about the size of the index of tree, without deltas, if its leaves were cut at limit.
+func estimateIndexBytes(tree engine.TreeSize, limit node.SizeLimit) int64 {
 	// A stub with its label takes two cache lines, and an inner node one.
 	const bytesPerLeaf = 3 * node.InnerBytes
-	for _, tree := range trees {
-		// A leaf is a whole subtree, so the mean one fills only half of its limit.
-		leafCount := max(2*tree.EntryCount/uint64(limit.EntryCount), 2*tree.ByteCount/uint64(limit.ByteCount))
-		byteCount += int64(min(leafCount, tree.EntryCount)) * int64(bytesPerLeaf)
-	}
-	return byteCount
+	// A leaf is a whole subtree, so the mean one fills only half of its limit.
+	leafCount := max(2*tree.EntryCount/uint64(limit.EntryCount), 2*tree.ByteCount/uint64(limit.ByteCount))
+	return int64(min(leafCount, tree.EntryCount)) * int64(bytesPerLeaf)
 }
 
-// writerSet has the writers that cut leaves at leafLimit.
+// writerSet has the writers that cut the leaves of each tree at its limit. It is immutable.
 type writerSet struct {
-	leafLimit     node.SizeLimit
-	dense, sparse *nodetrie.Writer
+	raised  leafLimits
+	writers map[writerKey]*nodetrie.Writer
 }
 
-// raiseLeafLimit adapts s.writers to the size of the latest snapshot. It never lowers the limit, so a state whose size varies
+type writerKey struct {
+	leafLimit    node.SizeLimit
+	allowsSparse bool
+}
+
+func (s *Store) getWriter(treeName string) *nodetrie.Writer {
+	set := s.writers.Load()
+	return set.writers[writerKey{s.limits.getLeafLimit(set.raised, treeName), s.prefersSparse()}]
+}
+
+// raiseLeafLimit adapts s.writers to the size of the latest snapshot. It never lowers a limit, so a state whose size varies
 // around a threshold does not split and merge its leaves in turn. The caller holds writerMutex, or is Open.
 func (s *Store) raiseLeafLimit() {
-	limits := node.Limits{Leaf: s.limits.selectLeafLimit(s.Latest().ListTrees(), s.cache.limitBytes), Fragment: s.limits.Fragment}
-	if current := s.writers.Load(); current != nil && current.leafLimit.ByteCount >= limits.Leaf.ByteCount {
+	current := cmp.Or(s.writers.Load(), &writerSet{})
+	raised := s.limits.raiseLeafLimits(current.raised, s.Latest().ListTrees(), s.cache.limitBytes)
+	if current.writers != nil && maps.Equal(current.raised, raised) {
 		return
 	}
-	s.writers.Store(&writerSet{
-		leafLimit: limits.Leaf,
-		dense:     nodetrie.NewWriter(s.cache.memory, nodetrie.Options{Limits: limits}),
-		sparse:    nodetrie.NewWriter(s.cache.memory, nodetrie.Options{Limits: limits, AllowsSparse: true}),
-	})
-	if limits.Leaf != s.limits.Leaf {
+	next := &writerSet{raised: raised, writers: map[writerKey]*nodetrie.Writer{}}
+	for _, limit := range append(slices.Collect(maps.Values(next.raised)), s.limits.Leaf) {
+		for _, allowsSparse := range []bool{false, true} {
+			options := nodetrie.Options{Limits: node.Limits{Leaf: limit, Fragment: s.limits.Fragment}, AllowsSparse: allowsSparse}
+			next.writers[writerKey{limit, allowsSparse}] = nodetrie.NewWriter(s.cache.memory, options)
+		}
+	}
+	s.writers.Store(next)
+	if len(next.raised) > 0 {
 		s.cleaner.wake.Send()
 	}
 }

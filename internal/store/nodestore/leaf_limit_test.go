@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"errors"
+	"maps"
 	"testing"
 	"testing/synctest"
 
@@ -27,8 +28,22 @@ func TestLeafLimitFollowsTheStateAndTheCache(t *testing.T) {
 		{"no limit is enough", engine.TreeSize{EntryCount: 1e6, ByteCount: 3e7}, 1, 4},
 	} {
 		expected := node.SizeLimit{EntryCount: 100 * test.expectedFactor, ByteCount: 10_000 * test.expectedFactor}
-		if actual := limits.selectLeafLimit([]engine.TreeSize{test.tree}, test.cacheBytes); actual != expected {
+		if actual := limits.getLeafLimit(limits.raiseLeafLimits(nil, []engine.TreeSize{test.tree}, test.cacheBytes), ""); actual != expected {
 			t.Errorf("%s: limit is %+v, expected %+v", test.name, actual, expected)
+		}
+	}
+}
+
+func TestOnlyLargeTreesGetLargeLeaves(t *testing.T) {
+	limits := newLimits(100, 10_000, 32, 1024)
+	trees := []engine.TreeSize{{Name: "large", EntryCount: 1e7}, {Name: "medium", EntryCount: 1e6}, {Name: "small", EntryCount: 1e4}}
+	for cacheBytes, expected := range map[int64]leafLimits{
+		200e6: {},
+		70e6:  {"large": {EntryCount: 200, ByteCount: 20_000}},
+		1:     {"large": {EntryCount: 400, ByteCount: 40_000}, "medium": {EntryCount: 400, ByteCount: 40_000}},
+	} {
+		if actual := limits.raiseLeafLimits(nil, trees, cacheBytes); !maps.Equal(actual, expected) {
+			t.Errorf("a cache of %d bytes has the limits %v, expected %v", cacheBytes, actual, expected)
 		}
 	}
 }

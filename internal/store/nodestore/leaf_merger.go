@@ -20,8 +20,8 @@ import (
 type leafMerger struct {
 	store    *Store
 	position sweep
-	// limit is that of the sweep, and isFinished means that the sweep has ended.
-	limit      node.SizeLimit
+	// writers has the limits of the sweep, and isFinished means that the sweep has ended.
+	writers    *writerSet
 	isFinished bool
 }
 
@@ -43,17 +43,16 @@ func (m *leafMerger) mergeIfNeeded(ctx context.Context) error {
 		return err
 	}
 	defer s.cleaner.runLock.Release(1)
-	limit := s.writers.Load().leafLimit
-	if limit != m.limit {
-		*m = leafMerger{store: s, limit: limit}
+	if writers := s.writers.Load(); writers != m.writers {
+		*m = leafMerger{store: s, writers: writers}
 	}
 	// The old records take their space until that checkpoint, which wakes the cleaner.
-	if m.isFinished || limit == s.limits.Leaf || s.cleaner.hasMuchWaiting() {
+	if m.isFinished || len(m.writers.raised) == 0 || s.cleaner.hasMuchWaiting() {
 		return nil
 	}
 	defer s.cleaner.wake.Send()
 	position := m.position
-	isFinished, err := m.runStep(&position, limit)
+	isFinished, err := m.runStep(&position, m.writers.raised)
 	if err == nil {
 		m.position = position
 		m.isFinished = isFinished
@@ -62,7 +61,7 @@ func (m *leafMerger) mergeIfNeeded(ctx context.Context) error {
 }
 
 // runStep merges the next leaves of a sweep. It skips a subtree that a commit changes meanwhile.
-func (m *leafMerger) runStep(position *sweep, limit node.SizeLimit) (isFinished bool, err error) {
+func (m *leafMerger) runStep(position *sweep, limits leafLimits) (isFinished bool, err error) {
 	s := m.store
 	s.cleaner.stepMutex.Lock()
 	defer s.cleaner.stepMutex.Unlock()
@@ -76,7 +75,7 @@ func (m *leafMerger) runStep(position *sweep, limit node.SizeLimit) (isFinished 
 	isFinished = position.advance(latest, allTags, func(tree *treeState, stub *node.Stub) bool {
 		if skippedCount > 0 {
 			skippedCount--
-		} else if stubs := listMergeableStubs(tree.root.Load(), stub.GetLabel(), limit); len(stubs) > 1 {
+		} else if stubs := listMergeableStubs(tree.root.Load(), stub.GetLabel(), limits[tree.name]); len(stubs) > 1 {
 			merges = append(merges, leafMerge{tree: tree, stubs: stubs})
 			skippedCount = len(stubs) - 1 - slices.Index(stubs, stub)
 			byteCount += countLeafBytes(stubs)

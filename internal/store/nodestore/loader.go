@@ -42,11 +42,12 @@ func newLoader(segments *segment.Set, options engine.Options) *Loader {
 	return &Loader{segments: segments, options: options, limits: getLimits(options), indexStream: segments.NewStream(), trees: map[string]*TreeLoader{}}
 }
 
-func (l *Loader) selectLeafLimit() node.SizeLimit {
-	if l.options.EstimateTrees == nil {
-		return l.limits.Leaf
+func (l *Loader) selectLeafLimit(treeName string) node.SizeLimit {
+	var raised leafLimits
+	if l.options.EstimateTrees != nil {
+		raised = l.limits.raiseLeafLimits(nil, l.options.EstimateTrees(), l.options.CacheBytes)
 	}
-	return l.limits.selectLeafLimit(l.options.EstimateTrees(), l.options.CacheBytes)
+	return l.limits.getLeafLimit(raised, treeName)
 }
 
 // TreeLoader receives the entries of one tree.
@@ -66,7 +67,7 @@ func (l *Loader) Tree(name string, kind trie.Kind) *TreeLoader {
 	defer l.mutex.Unlock()
 	if l.trees[name] == nil {
 		index := newIndexBuilder(name, kind, l.limits.PartitionStubCount, l.indexStream)
-		leaves := newLeafBuilder(name, kind, l.selectLeafLimit(), l.segments.NewStream(), index.addLeaf)
+		leaves := newLeafBuilder(name, kind, l.selectLeafLimit(name), l.segments.NewStream(), index.addLeaf)
 		l.trees[name] = &TreeLoader{name: name, leaves: leaves, index: index, err: engine.CheckTree(name, kind)}
 	}
 	return l.trees[name]

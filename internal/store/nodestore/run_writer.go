@@ -38,7 +38,7 @@ func newRunWriter(loader *Loader) *runWriter {
 // writeRun calls addEntries, which gives the builder each entry and finishes each subtree. After its error, the run can be written again.
 func (w *runWriter) writeRun(number int, treeName string, kind trie.Kind, addEntries func(*leafRun) error) error {
 	run, stream := &leafRun{treeName: treeName, kind: kind}, w.takeStream()
-	run.builder = newLeafBuilder(treeName, kind, w.loader.selectLeafLimit(), stream, func(next indexlog.Leaf) error {
+	run.builder = newLeafBuilder(treeName, kind, w.loader.selectLeafLimit(treeName), stream, func(next indexlog.Leaf) error {
 		run.leaves = append(run.leaves, next)
 		return nil
 	})

@@ -24,7 +24,7 @@ import (
 // Limits is the type of Options.EngineLimits. No hash depends on it.
 type Limits struct {
 	node.Limits
-	// MaxLeafBytes bounds the doubling of Leaf by selectLeafLimit.
+	// MaxLeafBytes bounds the doubling of Leaf by raiseLeafLimits.
 	MaxLeafBytes int
 	// PartitionStubCount bounds a partition of an index.
 	PartitionStubCount int
@@ -33,10 +33,7 @@ type Limits struct {
 }
 
 func getLimits(options engine.Options) Limits {
-	// The cache holds whole leaves, so a miss costs time and memory in proportion to their size. Leaves of twice this size halve
-	// the indexes, and take a quarter more CPU time; see journal/node-store.md.
 	defaults := Limits{Limits: node.GetDefaultLimits(), MaxLeafBytes: 32 << 10, PartitionStubCount: 1024, MergedDeltaBytes: 512}
-	defaults.Leaf = node.SizeLimit{EntryCount: 128, ByteCount: 8 << 10}
 	limits, _ := options.EngineLimits.(Limits)
 	return cmp.Or(limits, defaults)
 }
