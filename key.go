@@ -33,7 +33,7 @@ func ParseKey(data []byte) (*Key, error) { return manifest.ParseKey(data) }
 // NewSignerKey returns a key for account whose private half stays in signer, such as secure hardware or a key service.
 // signer has an Ed25519 or a P-256 key, and gets the whole message if it is a crypto.MessageSigner.
 //
-// A session calls signer for one write at a time, and holds its lock meanwhile, so signer must not call that session. If it
+// The session's next write waits for signer, and its reads do not. Sessions and outboxes may call it concurrently. If it
 // fails, or returns an invalid signature, the write fails with ErrSignerFailed and nothing is sent.
 func NewSignerKey(account string, signer crypto.Signer) (*Key, error) {
 	if signer == nil {

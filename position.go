@@ -1,6 +1,7 @@
 package proofjoin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -40,7 +41,7 @@ func (s *Session) SubmitSequence(ctx context.Context, key *Key, writes ...[]writ
 		return nil, err
 	}
 	expiry, err := s.client.chooseExpiry(ctx)
-	if err != nil {
+	if err = cmp.Or(err, s.client.trust.CheckConflict()); err != nil {
 		return nil, err
 	}
 	pendingWrites := make([]*PendingWrite, len(writes))

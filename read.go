@@ -121,6 +121,10 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	}
 	// A snapshot is for bulk reads, whose pages are not read again.
 	isCached := scope.snapshot == nil && len(request.Template) > 0
+	isStored := isCached && scope.session != nil && scope.session.storage != nil
+	if isStored {
+		scope.session.storage.restorePage(request)
+	}
 	var page proofcache.Key
 	var base *delta.Base
 	if request.Root.AcceptsCompact = isCached; isCached {
@@ -138,6 +142,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		}
 	}
 	var result *Result
+	var lastAttempt *readAttempt
 	// isBaseOutdated means that the call has verified and cached a newer proof than base, which it could not deliver.
 	// A full response would age or be overtaken again.
 	var isBaseOutdated, hasRefreshed bool
@@ -151,6 +156,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		}
 		return attempt.encodeRequest(), func(response *failover.Response) (err error) {
 			result, err = attempt.verify(ctx, response)
+			lastAttempt = attempt
 			isBaseOutdated = isBaseOutdated || attempt.isProofCached
 			return err
 		}
@@ -164,6 +170,9 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 		// A call ends by taking locks, for which a busy process can wait beyond the bound.
 		if scope.snapshot != nil || scope.isForWrite {
 			return result, nil
+		}
+		if isStored {
+			scope.session.storage.savePage(lastAttempt, result)
 		}
 		now := c.readClock()
 		if result.CheckTime = time.UnixMicro(now.Wall); c.isProvenFresh(result.header, c.time.GetEvidence(now), scope.maxAge) {

@@ -31,6 +31,8 @@ type Info struct {
 	TransferredBytes int
 	// IsDelta means that the response left out what the client held from an earlier one.
 	IsDelta bool
+	// IsCached means that the answer is from Session.Cached, and so is not proven fresh. Its byte counts of HTTP bodies are 0.
+	IsCached bool
 	// VerificationTime covers the certificate, if it was new, the hashes and the query's execution.
 	VerificationTime time.Duration
 	// Endpoint is the base URL that answered.
@@ -108,7 +110,9 @@ func (r *Result) Explain() Explanation {
 func (r *Result) Release() {
 	if r.workspace != nil {
 		r.workspace.release()
-		r.response.Release()
+		if r.response != nil {
+			r.response.Release()
+		}
 		*r = Result{Info: r.Info}
 	}
 }

@@ -21,11 +21,15 @@ type Session struct {
 	client *Client
 	maxAge atomic.Int64
 	height trust.SessionHeight
-	// mutex orders the signing of writes, and guards unresolved.
+	// signingMutex orders the signing of writes. It is separate from mutex, because a signer can wait for the user.
+	signingMutex sync.Mutex
+	// mutex guards unresolved.
 	mutex      sync.Mutex
 	unresolved unresolvedWrites
 	// shared is nil unless other processes have the same session. mutex guards its content.
 	shared *sharedSession
+	// storage is nil unless the session is from OpenSession.
+	storage *sessionStorage
 }
 
 // NewSession returns a session that has seen no root.

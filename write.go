@@ -156,21 +156,17 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 
 // signWrite enqueues the write, or returns the earlier write that it has to wait for.
 func (s *Session) signWrite(ctx context.Context, unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err := cmp.Or(s.syncSharedLocked(), s.client.trust.CheckConflict()); err != nil {
-		return nil, nil, err
-	}
-	certifiedTimestamp := s.client.time.GetNewestTimestamp()
-	s.unresolved.removeExpired(certifiedTimestamp - write.ResultRetention.Microseconds())
-	var blocker *writeRecord
-	if unsigned.Supersedes, blocker = s.unresolved.findPredecessors(key.Account, targets, certifiedTimestamp); blocker != nil {
-		return nil, blocker, nil
+	s.signingMutex.Lock()
+	defer s.signingMutex.Unlock()
+	if blocker, err := s.setSupersedes(unsigned, targets); blocker != nil || err != nil {
+		return nil, blocker, err
 	}
 	signed, err := s.client.signWithKey(ctx, key, unsigned)
 	if err != nil {
 		return nil, nil, err
 	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
 	s.unresolved.add(pending.id, &writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})
 	if err := s.syncSharedLocked(); err != nil {
@@ -179,6 +175,19 @@ func (s *Session) signWrite(ctx context.Context, unsigned *write.Write, key *Key
 	}
 	pending.submission = s.client.batcher.enqueue(pending)
 	return pending, nil, nil
+}
+
+// setSupersedes names the predecessors of unsigned in it, or returns the earlier write that it has to wait for.
+func (s *Session) setSupersedes(unsigned *write.Write, targets []uint64) (blocker *writeRecord, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := cmp.Or(s.syncSharedLocked(), s.client.trust.CheckConflict()); err != nil {
+		return nil, err
+	}
+	certifiedTimestamp := s.client.time.GetNewestTimestamp()
+	s.unresolved.removeExpired(certifiedTimestamp - write.ResultRetention.Microseconds())
+	unsigned.Supersedes, blocker = s.unresolved.findPredecessors(unsigned.Account, targets, certifiedTimestamp)
+	return blocker, nil
 }
 
 // PendingWrite is a signed write that is being sent. It is safe for concurrent use.

@@ -104,6 +104,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Fields that a join hides, in Go and in the commands](hidden-fields.md)
 - [An app's screens, and phones](app-screens.md)
 - [Keys that never leave the device](hardware-keys.md)
+- [Cached pages and the outbox](offline.md)
 - [One transport policy for both SDKs](client-transport.md)
 - [The TypeScript SDK on the shared transport policy](typescript-transport.md)
 

@@ -99,6 +99,13 @@ func (c *Cache) FindBase(key Key) *delta.Base {
 	return held.NewOtherPageBase()
 }
 
+// Has reports whether the cache holds a proof of the page key itself.
+func (c *Cache) Has(key Key) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pages[key] != nil
+}
+
 // findEntry returns an entry that the caller must release, or nil.
 func (c *Cache) findEntry(key Key) *entry {
 	c.mutex.Lock()

@@ -87,6 +87,16 @@ func Sign(unsigned *Write, clusterID []byte, privateKey ed25519.PrivateKey) (*Si
 	return signed, nil
 }
 
+// EncodeDraft returns unsigned in the largest form that a key can give it, for Parse. It fails if that exceeds a limit.
+func EncodeDraft(unsigned *Write) ([]byte, error) {
+	var key P256Key
+	draft, err := encodeUnsigned(unsigned, key.GetPublicKey(), &key)
+	if err != nil {
+		return nil, err
+	}
+	return draft.Bytes, nil
+}
+
 // encodeUnsigned returns the write with a signature of zeros. p256Key is nil for an Ed25519 key.
 func encodeUnsigned(unsigned *Write, publicKey PublicKey, p256Key *P256Key) (*Signed, error) {
 	version := unsigned.GetVersion()

@@ -21,5 +21,8 @@ func (p *LongPart) GetHash() Hash { return p.hash }
 // IsWithheld reports whether p holds only the hash.
 func (p *LongPart) IsWithheld() bool { return p.withheld }
 
+// GetData returns the part, or its hash if it is withheld. The caller must not modify it.
+func (p *LongPart) GetData() []byte { return p.data }
+
 // Len returns the length of the part, or of its hash if it is withheld.
 func (p *LongPart) Len() int { return len(p.data) }

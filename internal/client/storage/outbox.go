@@ -1,0 +1,167 @@
+package storage
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+// OutboxHead is the record that lists the entries of an outbox. Saving it is the commit of each change: an entry is
+// saved before the head lists it, and deleted after the head has passed it.
+type OutboxHead struct {
+	// PositionName is random, and names the outbox's position in the cluster.
+	PositionName string `json:"position_name"`
+	// The pending entries have the sequence numbers from First to before Next.
+	First uint64 `json:"first"`
+	Next  uint64 `json:"next"`
+	// Position is the value that the entry before First left. It is empty before the first entry.
+	Position []byte `json:"position"`
+}
+
+// RenewPosition makes the pending entries the first of a new position.
+func (h *OutboxHead) RenewPosition() { h.PositionName, h.Position = "outbox-"+rand.Text(), nil }
+
+// OutboxEntry is the record of one pending write.
+type OutboxEntry struct {
+	Sequence uint64 `json:"-"`
+	Label    []byte `json:"label"`
+	// Write is the result of write.EncodeDraft. Its first operation stands for the change of the position.
+	Write      []byte `json:"write"`
+	IsCanceled bool   `json:"canceled,omitempty"`
+}
+
+// NewOutboxEntry fails if a write of operations and of the change of the position would exceed a limit, with any key.
+func NewOutboxEntry(account string, label []byte, operations []write.Operation) (*OutboxEntry, error) {
+	if len(operations) == 0 || len(operations) >= write.MaxOperationCount {
+		return nil, fmt.Errorf("the write has %d operations, expected 1 to %d", len(operations), write.MaxOperationCount-1)
+	}
+	value := make([]byte, write.MaxPositionValueBytes)
+	placeholder := write.NewSetPosition(string(value[:write.MaxPositionNameBytes]), value, value)
+	draft := write.Write{Account: account, Operations: slices.Concat([]write.Operation{placeholder}, operations)}
+	_, _ = rand.Read(draft.ID[:]) // It never returns an error.
+	data, err := write.EncodeDraft(&draft)
+	return &OutboxEntry{Label: label, Write: data}, err
+}
+
+// OutboxPosition is the value of an outbox's position: the outcome of its last finished entry.
+//
+// Digest covers the previous value and the entry, and so every earlier entry and outcome. An outbox that computes the same
+// digest from its own records is therefore the one that wrote them.
+type OutboxPosition struct {
+	Sequence uint64
+	Digest   [sha256.Size]byte
+	// Reason is empty if the entry was applied.
+	Reason         string
+	OperationIndex int
+}
+
+// NewOutboxPosition returns the position after entry has applied on the encoded position previous.
+func NewOutboxPosition(previous []byte, entry *OutboxEntry) OutboxPosition {
+	return OutboxPosition{Sequence: entry.Sequence, Digest: sha256.Sum256(append(codec.AppendPrefixed(nil, previous), entry.Write...))}
+}
+
+// Encode returns the value that the cluster stores.
+func (p OutboxPosition) Encode() []byte {
+	value := append(binary.AppendUvarint(nil, p.Sequence), p.Digest[:]...)
+	return codec.AppendPrefixed(binary.AppendUvarint(value, uint64(p.OperationIndex)), p.Reason)
+}
+
+// DecodeOutboxPosition is the inverse of Encode.
+func DecodeOutboxPosition(value []byte) (position OutboxPosition, err error) {
+	reader := codec.NewReader(value)
+	position.Sequence = reader.ReadUvarint()
+	reader.ReadInto(position.Digest[:])
+	position.OperationIndex = reader.ReadCount("operation index", write.MaxOperationCount)
+	position.Reason = string(reader.ReadPrefixed("reason", write.MaxPositionValueBytes))
+	return position, reader.Finish()
+}
+
+// Outbox holds the records of one account's outbox. It caches nothing, so it agrees with the backend after a Save whose
+// effect is unknown. Calls must not be concurrent.
+type Outbox struct {
+	records Records
+	name    string
+}
+
+// NewOutbox does no I/O.
+func NewOutbox(records Records, account string) Outbox {
+	hash := sha256.Sum256([]byte(account))
+	return Outbox{records, fmt.Sprintf("outbox-%x", hash[:16])}
+}
+
+func (o Outbox) getEntryName(sequence uint64) string { return fmt.Sprint(o.name, "-", sequence) }
+
+// LoadHead returns that of an empty outbox if none is stored.
+func (o Outbox) LoadHead() (*OutboxHead, error) {
+	head := &OutboxHead{First: 1, Next: 1}
+	isFound, err := o.records.LoadJSON(o.name, head)
+	if !isFound {
+		head.RenewPosition()
+	}
+	return head, err
+}
+
+// SaveHead commits head.
+func (o Outbox) SaveHead(head *OutboxHead) error { return o.records.SaveJSON(o.name, head) }
+
+// LoadEntry fails unless the entry exists.
+func (o Outbox) LoadEntry(sequence uint64) (*OutboxEntry, error) {
+	entry, name := &OutboxEntry{Sequence: sequence}, o.getEntryName(sequence)
+	isFound, err := o.records.LoadJSON(name, entry)
+	if err == nil && !isFound {
+		err = NewDamageError(name, fs.ErrNotExist)
+	}
+	return entry, err
+}
+
+// SaveEntry creates or replaces the record of entry.
+func (o Outbox) SaveEntry(entry *OutboxEntry) error {
+	return o.records.SaveJSON(o.getEntryName(entry.Sequence), entry)
+}
+
+// Append gives entry the next sequence number, and commits it.
+func (o Outbox) Append(entry *OutboxEntry) error {
+	head, err := o.LoadHead()
+	if err != nil {
+		return err
+	}
+	entry.Sequence = head.Next
+	head.Next++
+	if err := o.SaveEntry(entry); err != nil {
+		return err
+	}
+	return o.SaveHead(head)
+}
+
+// RemoveFirst commits that the first entry has left position.
+func (o Outbox) RemoveFirst(position OutboxPosition) error {
+	head, err := o.LoadHead()
+	if err != nil {
+		return err
+	} else if head.First != position.Sequence {
+		return fmt.Errorf("%w: the first entry of %q changed from %d to %d while it was sent, expected one client for each storage", ErrInvalid, o.name, position.Sequence, head.First)
+	}
+	head.First, head.Position = head.First+1, position.Encode()
+	if err := o.SaveHead(head); err != nil {
+		return err
+	}
+	// A kill may have prevented the previous deletion.
+	return errors.Join(o.records.Delete(o.getEntryName(position.Sequence-1)), o.records.Delete(o.getEntryName(position.Sequence)))
+}
+
+// Delete removes the head, and then the entries if the head was intact.
+func (o Outbox) Delete() error {
+	head, loadErr := o.LoadHead()
+	err := o.records.Delete(o.name)
+	for sequence := head.First - 1; loadErr == nil && err == nil && sequence <= head.Next; sequence++ {
+		err = o.records.Delete(o.getEntryName(sequence))
+	}
+	return err
+}

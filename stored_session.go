@@ -1,0 +1,123 @@
+package proofjoin
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/proofjoin/proofjoin/internal/client/storage"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// Storage keeps a session, its cached pages and its outboxes across restarts. It is trusted like cluster.json, and holds no secret key.
+// It belongs to one Client at a time, which never calls it concurrently. Its methods are:
+//
+//	Load(name string) ([]byte, error)    // nil if name has no value
+//	Save(name string, data []byte) error // atomic, and durable once it has succeeded
+//	Delete(name string) error            // no error if name has no value
+//
+// A name has at most 64 lowercase letters, digits and hyphens.
+type Storage = storage.Backend
+
+// The classes of error of a session from OpenSession.
+var (
+	// ErrStorageFailed means that the Storage returned an error, which is also wrapped.
+	ErrStorageFailed = storage.ErrFailed
+	// ErrInvalidStorage means that a stored record is damaged, or is of another cluster or version.
+	ErrInvalidStorage = storage.ErrInvalid
+)
+
+const sessionRecordName, schemaRecordName = "session", "schema"
+
+// OpenDirectoryStorage returns a Storage whose values are files in the directory at path, which it creates if necessary.
+func OpenDirectoryStorage(path string) (Storage, error) { return storage.OpenDirectory(path) }
+
+// storageLocks serializes the sessions of a client that may have the same Storage.
+type storageLocks struct {
+	// mutex is held for each call of a Storage, and across each read-modify-write of a record.
+	mutex sync.Mutex
+	// senders maps an account to the semaphore of its outboxes' Flush, a chan struct{} of capacity 1.
+	senders sync.Map
+}
+
+// sessionStorage is the Storage of a session from OpenSession.
+type sessionStorage struct {
+	storage.Records
+	client *Client
+	// schemaHash is that of the stored schema. storageLocks.mutex guards it.
+	schemaHash trie.Hash
+}
+
+// OpenSession continues the session in backend, or starts one there. It sends no request.
+//
+// The session saves its state before it delivers an answer or sends a write, so its guarantees hold across a kill. It also
+// saves the pages that it reads, up to Options.ProofCacheBytes, for Cached and so that their next read is a delta.
+func (c *Client) OpenSession(backend Storage) (*Session, error) {
+	if backend == nil {
+		return nil, fmt.Errorf("%w: the storage is nil", ErrInvalidRequest)
+	}
+	stored := &sessionStorage{Records: storage.Records{Backend: backend, ClusterID: c.trust.ClusterID}, client: c}
+	if err := stored.runLocked(stored.loadSchema); err != nil {
+		return nil, err
+	}
+	session := c.NewSharedSession(func(merge func([]byte) ([]byte, error)) error {
+		return stored.runLocked(func() error { return stored.updateSession(merge) })
+	})
+	session.storage = stored
+	if err := session.SyncShared(); err != nil {
+		return nil, err
+	}
+	return session, nil
+}
+
+// ClearSession deletes the session and the cached pages in backend, also damaged ones, and keeps its outboxes. Call it while
+// no session has that storage. The next one starts at height 0.
+func ClearSession(backend Storage) error {
+	records := storage.Records{Backend: backend}
+	return errors.Join(records.DeletePages(), records.Delete(schemaRecordName), records.Delete(sessionRecordName))
+}
+
+func (s *sessionStorage) runLocked(function func() error) error {
+	s.client.storageLocks.mutex.Lock()
+	defer s.client.storageLocks.mutex.Unlock()
+	return function()
+}
+
+// loadSchema gives a client without a schema the stored one. Its height is 0, so any proven schema replaces it.
+func (s *sessionStorage) loadSchema() error {
+	text, err := s.Load(schemaRecordName)
+	if text == nil {
+		return err
+	}
+	parsed, err := schema.Parse(text)
+	if err != nil {
+		return storage.NewDamageError(schemaRecordName, err)
+	}
+	s.schemaHash = parsed.Hash
+	s.client.schema.CompareAndSwap(nil, &schemaCache{schema: parsed})
+	return nil
+}
+
+// updateSession saves only what has changed.
+func (s *sessionStorage) updateSession(merge func([]byte) ([]byte, error)) error {
+	stored, err := s.Load(sessionRecordName)
+	if err != nil {
+		return err
+	}
+	merged, err := merge(stored)
+	if err != nil {
+		return err
+	}
+	if cached := s.client.schema.Load(); cached != nil && cached.schema.Hash != s.schemaHash {
+		if err := s.Save(schemaRecordName, cached.schema.JSON); err != nil {
+			return err
+		}
+		s.schemaHash = cached.schema.Hash
+	}
+	if bytes.Equal(merged, stored) {
+		return nil
+	}
+	return s.Save(sessionRecordName, merged)
+}
