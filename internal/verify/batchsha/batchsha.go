@@ -1,6 +1,6 @@
 // Package batchsha computes the SHA-256 of many messages at once, which takes a fraction of the time of one after another.
 //
-// The rounds of one message depend on each other, so a single message leaves most of a core idle. The kernels here run 16
+// The rounds of one message depend on each other, so a single message leaves most of a core idle. The kernels here run 16 or 8
 // messages in the lanes of AVX-512 registers, or interleave two with SHA-NI. Other CPUs use crypto/sha256. The hashes are the
 // same on every CPU. See journal/batched-hashing.md.
 package batchsha

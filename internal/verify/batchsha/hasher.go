@@ -6,6 +6,9 @@ import (
 )
 
 const (
+	// narrowLaneCount lanes fit in 256 bits. A Hasher runs for microseconds between other work, and an Intel core takes longer than
+	// that to reach its speed on registers of 512 bits. See journal/verifier-speed.md.
+	narrowLaneCount = 8
 	// maxTailBytes holds the end of any message with its padding.
 	maxTailBytes = 2 * BlockBytes
 	// maxStepBlockCount bounds one call of a kernel to about 30 µs, because the runtime cannot preempt assembly.
@@ -24,7 +27,7 @@ type job struct {
 
 // batch holds count messages.
 type batch struct {
-	lanes [LaneCount]lane
+	lanes [narrowLaneCount]lane
 	count int
 }
 
@@ -33,7 +36,7 @@ type batch struct {
 type Hasher struct {
 	// jobs is parallel to running.lanes.
 	running batch
-	jobs    [LaneCount]job
+	jobs    [narrowLaneCount]job
 	// shortBatches[i] holds padded messages of i+1 blocks. They end together, so they need no jobs.
 	shortBatches [maxShortBlockCount]batch
 }
@@ -72,8 +75,8 @@ func (h *Hasher) SubmitPadded(padded []byte, output *Hash) {
 		h.startJob(&padded[0], blockCount, 0, output)
 	default:
 		short := &h.shortBatches[blockCount-1]
-		if short.add(&padded[0], output); short.count == LaneCount {
-			selected.compress(&short.lanes, LaneCount, blockCount)
+		if short.add(&padded[0], output); short.count == narrowLaneCount {
+			selected.compressNarrow(&short.lanes, narrowLaneCount, blockCount)
 			short.count = 0
 		}
 	}
@@ -88,7 +91,7 @@ func (b *batch) add(blocks *byte, output *Hash) {
 func (h *Hasher) startJob(blocks *byte, blockCount, tailBlockCount int, output *Hash) {
 	added := &h.jobs[h.running.count]
 	added.blockCount, added.tailBlockCount = blockCount, tailBlockCount
-	for h.running.add(blocks, output); h.running.count == LaneCount; {
+	for h.running.add(blocks, output); h.running.count == narrowLaneCount; {
 		h.runStep()
 	}
 }
@@ -101,7 +104,7 @@ func (h *Hasher) Flush() {
 	clear(h.running.lanes[:])
 	for index := range h.shortBatches {
 		if short := &h.shortBatches[index]; short.count > 0 {
-			selected.compress(&short.lanes, short.count, index+1)
+			selected.compressNarrow(&short.lanes, short.count, index+1)
 			short.count = 0
 		}
 	}
@@ -114,7 +117,7 @@ func (h *Hasher) runStep() {
 	for index := range jobs {
 		stepBlockCount = min(stepBlockCount, jobs[index].blockCount)
 	}
-	selected.compress(lanes, len(jobs), stepBlockCount)
+	selected.compressNarrow(lanes, len(jobs), stepBlockCount)
 	// The loop has no branch that depends on a job, because none could be predicted.
 	var endedLanes uint
 	for index := range jobs {
@@ -123,7 +126,7 @@ func (h *Hasher) runStep() {
 		// An ended lane stays at its last block, because a pointer must not leave its allocation.
 		current.blocks = (*byte)(unsafe.Add(unsafe.Pointer(current.blocks), BlockBytes*(stepBlockCount-int(hasEnded))))
 		current.input, jobs[index].blockCount = current.output, remainingCount
-		endedLanes |= hasEnded << (index % LaneCount)
+		endedLanes |= hasEnded << (index % narrowLaneCount)
 	}
 	for endedLanes != 0 {
 		index := bits.Len(endedLanes) - 1

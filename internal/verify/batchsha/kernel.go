@@ -25,6 +25,8 @@ type features struct {
 type kernelSet struct {
 	// minAVX512Count is the smallest batch that the AVX-512 kernel takes. The SHA-NI kernel takes the smaller ones.
 	minAVX512Count int
+	// minNarrowCount is the same for the kernel of narrowLaneCount lanes.
+	minNarrowCount int
 }
 
 // selected is replaced only by tests.
@@ -34,13 +36,13 @@ var selected = selectKernels(detectFeatures())
 func selectKernels(cpu features) kernelSet {
 	switch {
 	case cpu.hasAVX512 && cpu.hasSHANI && cpu.isHalfWidth:
-		return kernelSet{minAVX512Count: 13}
+		return kernelSet{minAVX512Count: 13, minNarrowCount: 7}
 	case cpu.hasAVX512 && cpu.hasSHANI:
-		return kernelSet{minAVX512Count: 9}
+		return kernelSet{minAVX512Count: 9, minNarrowCount: 5}
 	case cpu.hasAVX512:
-		return kernelSet{minAVX512Count: 1}
+		return kernelSet{minAVX512Count: 1, minNarrowCount: 1}
 	case cpu.hasSHANI:
-		return kernelSet{minAVX512Count: LaneCount + 1}
+		return kernelSet{minAVX512Count: LaneCount + 1, minNarrowCount: narrowLaneCount + 1}
 	}
 	return kernelSet{}
 }
@@ -59,6 +61,23 @@ func (k kernelSet) compress(lanes *[LaneCount]lane, count, blockCount int) {
 		compressAVX512(lanes, blockCount)
 		return
 	}
+	compressSHANI(lanes[:count], blockCount)
+}
+
+// compressNarrow is compress in registers of 256 bits.
+func (k kernelSet) compressNarrow(lanes *[narrowLaneCount]lane, count, blockCount int) {
+	if count >= k.minNarrowCount {
+		for index := count; index < narrowLaneCount; index++ {
+			lanes[index] = lanes[count-1]
+		}
+		compressAVX512VL(lanes, blockCount)
+		return
+	}
+	compressSHANI(lanes[:count], blockCount)
+}
+
+func compressSHANI(lanes []lane, blockCount int) {
+	count := len(lanes)
 	for index := 0; index+1 < count; index += 2 {
 		compressSHANIPair((*[2]lane)(lanes[index:]), blockCount)
 	}

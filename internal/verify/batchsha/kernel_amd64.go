@@ -8,6 +8,9 @@ import "golang.org/x/sys/cpu"
 func compressAVX512(lanes *[LaneCount]lane, blockCount int)
 
 //go:noescape
+func compressAVX512VL(lanes *[narrowLaneCount]lane, blockCount int)
+
+//go:noescape
 func compressSHANIPair(lanes *[2]lane, blockCount int)
 
 //go:noescape
@@ -26,7 +29,7 @@ func detectFeatures() features {
 	_, featureBits := readCPUID(featureLeaf)
 	family := version>>8&0xf + version>>20&0xff
 	return features{
-		hasAVX512:   cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW,
+		hasAVX512:   cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL,
 		hasSHANI:    featureBits>>shaFeatureBit&1 == 1,
 		isHalfWidth: family == zen4Family,
 	}
