@@ -146,7 +146,7 @@ func benchmarkTree(b *testing.B, name string, kind trie.Kind, leaves [][]trie.Le
 			var decoder leaf.PathDecoder
 			allocator := new(reusingAllocator)
 			builder.Allocator = allocator
-			defer decoder.Reset(&builder)
+			defer decoder.ResetPaths(&builder)
 			for index, pendingCount := 0, 0; b.Loop(); index++ {
 				stub := editedStubs[index%len(records)]
 				isAdded, err := decoder.AddPath(stub, records[index%len(records)], stub.GetLabel().Key, &builder)
@@ -157,7 +157,7 @@ func benchmarkTree(b *testing.B, name string, kind trie.Kind, leaves [][]trie.Le
 					for pendingIndex := 0; pendingIndex < pendingCount && err == nil; pendingIndex++ {
 						_, err = decoder.BuildPath(pendingIndex, &builder)
 					}
-					decoder.Reset(&builder)
+					decoder.ResetPaths(&builder)
 					allocator.wordCount = 0
 					pendingCount = 0
 				}

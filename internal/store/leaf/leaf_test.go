@@ -117,7 +117,7 @@ func (f *fixture) decode(t *testing.T, stub *node.Stub, record []byte) error {
 // buildPath returns the pruned leaf for key, or 0. Another path is pending beside it.
 func (f *fixture) buildPath(stub *node.Stub, record, key []byte) (node.Reference, error) {
 	builder := f.newBuilder()
-	defer f.paths.Reset(builder)
+	defer f.paths.ResetPaths(builder)
 	if isAdded, err := f.paths.AddPath(stub, record, key, builder); !isAdded {
 		return 0, err
 	}

@@ -16,7 +16,7 @@ const MaxPendingPathCount = 16
 // concurrent use. See journal/path-loads.md.
 type PathDecoder struct {
 	decoder Decoder
-	// pending[:pendingCount] have been added since the last Reset.
+	// pending[:pendingCount] have been added since ResetPaths.
 	pending      [MaxPendingPathCount]pendingPath
 	pendingCount int
 }
@@ -26,8 +26,8 @@ type pendingPath struct {
 	tree fragment.FlatTree
 }
 
-// Reset drops the pending paths. builder is the one that has their hashes.
-func (d *PathDecoder) Reset(builder *fragment.Builder) {
+// ResetPaths drops the pending paths. builder is the one that has their hashes.
+func (d *PathDecoder) ResetPaths(builder *fragment.Builder) {
 	builder.Scheduler.Flush(builder.Kind)
 	d.pendingCount = 0
 }
@@ -37,13 +37,14 @@ func (d *PathDecoder) Reset(builder *fragment.Builder) {
 func (d *PathDecoder) AddPath(stub *node.Stub, record, key []byte, builder *fragment.Builder) (isAdded bool, err error) {
 	m, pending := &d.decoder.merger, &d.pending[d.pendingCount]
 	m.defersValues = true
-	m.tree = pending.tree
+	m.tree, pending.tree = pending.tree, m.tree
 	isAdded, err = d.schedulePath(stub, record, key, builder)
 	clear(m.deferredValues) // They and GroupHashes alias record.
 	m.deferredValues = m.deferredValues[:0]
 	m.tree.GroupHashes = nil
 	pending.stub = stub
-	pending.tree = m.tree
+	m.tree, pending.tree = pending.tree, m.tree
+	m.defersValues = false
 	if err != nil {
 		return false, wrapLeafError(stub, err)
 	}

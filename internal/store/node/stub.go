@@ -31,7 +31,8 @@ type Stub struct {
 	ByteCount uint32
 	location  atomic.Uint64
 	// Pruned is a fragment with some paths of the leaf, or 0. It serves searches while Subtree is 0, so a load takes no link
-	// from a commit. Only a stub with a location has one. The store sets and clears it between commits.
+	// from a commit. Only a stub with a location has one. A reader may set an empty link until the store has marked the stub as
+	// removed, so the store retires its target only then. The store replaces and clears it between commits.
 	Pruned Link
 	// Version is that of the snapshot whose commit made the stub, which tells a checkpoint whether the previous one has it.
 	Version    uint32
@@ -123,4 +124,13 @@ type Source interface {
 	// A reader's source keeps the results alive for as long as the reader may use them, and need not cache them.
 	// The writer's source stores each in its stub's Subtree, so that a commit can share and retire its fragments.
 	LoadSubtrees(stubs []*Stub, subtrees []Reference) error
+}
+
+// PathSource is a reader's Source that can load a part of a leaf.
+type PathSource interface {
+	// LoadPaths is LoadSubtrees, except that for a stub whose element of keys is not nil, it may leave the element of subtrees 0 and
+	// set that of pruned, to a pruned leaf that covers this key.
+	LoadPaths(stubs []*Stub, keys [][]byte, subtrees, pruned []Reference) error
+	// CanChangePath reports whether a pruned leaf of stub that covers key can probably take the next commit's change of key.
+	CanChangePath(stub *Stub, key []byte) bool
 }

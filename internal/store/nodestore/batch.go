@@ -167,13 +167,18 @@ func (b *Batch) prefetchLeaves() {
 	for _, tree := range b.trees {
 		group.Go(func() {
 			keys := make([][]byte, len(tree.changes))
+			deletedKeys := map[string]bool{}
 			for index := range tree.changes {
-				keys[index] = tree.changes[index].Key
+				change := &tree.changes[index]
+				if keys[index] = change.Key; change.IsDeleted {
+					deletedKeys[string(change.Key)] = true
+				}
 			}
 			reader, source := Tree{b.base, tree.base.state, prefetchRead}.open()
 			defer source.release()
 			source.requiresCache = true
 			source.budgetBytes = &budgetBytes
+			source.deletedKeys = deletedKeys
 			_ = reader.Prefetch(keys)
 		})
 	}
@@ -219,6 +224,9 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 				states[tree.name] = newTreeState(tree.name, result.Root)
 			}
 			s.cache.leaves.recordChanges(tree.treeKey, result.AddedStubs, result.RemovedStubs)
+			for _, stub := range result.RemovedStubs {
+				result.Retired.AddSubtree(stub.Pruned.Load())
+			}
 			s.accountStubs(result.AddedStubs, result.RemovedStubs, base.version+1)
 			s.recycler.retire(result.Retired, result.Orphans)
 			replacedBytes += result.Retired.ByteCount

@@ -20,7 +20,7 @@ type treeKey struct {
 //
 // A stub leaves the table before it is retired. So one that is read from it stays valid for as long as a pin that was taken earlier.
 type leafTable struct {
-	// mutex guards all fields, the CacheSlot of each stub, and the setting of its removedFlag.
+	// mutex guards all fields, the CacheSlot and the Pruned link of each stub, and the setting of its removedFlag.
 	mutex sync.Mutex
 	// slots has no pointer for the garbage collector to follow. A stub's CacheSlot is its index plus 1.
 	slots []leafSlot
@@ -60,12 +60,27 @@ func (t *leafTable) recordChanges(tree treeKey, added, removed []*node.Stub) {
 	}
 	treeIndex := t.getTreeIndexLocked(tree)
 	for _, stub := range added {
-		if stub.CacheSlot != 0 {
-			t.scheduleLocked(stub)
-			continue
-		}
+		t.listLocked(treeIndex, stub)
+	}
+}
+
+// addPrunedLeaf gives pruned to stub and reports true, unless that is cached, has left the latest trees or requires a whole load.
+func (t *leafTable) addPrunedLeaf(tree treeKey, stub *node.Stub, pruned *fragment.Fragment) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isRemoved(stub) || isCached(stub) || requiresWholeLoad(stub) {
+		return false
+	}
+	resetState(stub)
+	stub.Pruned.Store(pruned.GetReference())
+	t.listLocked(t.getTreeIndexLocked(tree), stub)
+	return true
+}
+
+func (t *leafTable) listLocked(treeIndex uint32, stub *node.Stub) {
+	if stub.CacheSlot == 0 {
 		if isRemoved(stub) || !isCached(stub) {
-			continue
+			return
 		}
 		index := uint32(len(t.slots))
 		if last := len(t.freeIndexes) - 1; last >= 0 {
@@ -76,8 +91,8 @@ func (t *leafTable) recordChanges(tree treeKey, added, removed []*node.Stub) {
 		}
 		t.slots[index] = leafSlot{stub: stub.GetReference(), treeIndex: treeIndex}
 		stub.CacheSlot = index + 1
-		t.scheduleLocked(stub)
 	}
+	t.scheduleLocked(stub)
 }
 
 func (t *leafTable) getTreeIndexLocked(tree treeKey) uint32 {
@@ -98,11 +113,12 @@ func (t *leafTable) dropLocked(stub *node.Stub) {
 	}
 }
 
-// setPrunedLeaf replaces the pruned leaf of stub by pruned, which may be 0, and then clears its whole leaf if clearsSubtree. The
-// caller holds Store.writerMutex.
-func (t *leafTable) setPrunedLeaf(stub *node.Stub, pruned node.Reference, clearsSubtree bool) {
+// setPrunedLeaf replaces the pruned leaf of stub by pruned, which may be 0, and then clears its whole leaf if clearsSubtree. It
+// returns the former pruned leaf. The caller holds Store.writerMutex.
+func (t *leafTable) setPrunedLeaf(stub *node.Stub, pruned node.Reference, clearsSubtree bool) (former node.Reference) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	former = stub.Pruned.Load()
 	stub.Pruned.Store(pruned)
 	if clearsSubtree {
 		stub.Subtree.Store(0)
@@ -113,6 +129,7 @@ func (t *leafTable) setPrunedLeaf(stub *node.Stub, pruned node.Reference, clears
 	} else if stub.CacheSlot != 0 {
 		t.scheduleLocked(stub)
 	}
+	return former
 }
 
 // scheduleLocked copies the tick of the next visit of the listed stub to its slot.

@@ -197,8 +197,7 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 
 // setPrunedLeaf is that of leafTable, and retires the former pruned leaf.
 func (c *linkChanges) setPrunedLeaf(stub *node.Stub, pruned node.Reference, clearsSubtree bool) {
-	c.retired.AddSubtree(stub.Pruned.Load())
-	c.store.cache.leaves.setPrunedLeaf(stub, pruned, clearsSubtree)
+	c.retired.AddSubtree(c.store.cache.leaves.setPrunedLeaf(stub, pruned, clearsSubtree))
 }
 
 // dropSuccessorRecord makes the leaf that has inherited the record of removed unsaved, if it is still cached. A leaf that
@@ -208,6 +207,9 @@ func (c *linkChanges) dropSuccessorRecord(tree *treeState, removed *node.Stub) {
 	if successor.GetLocation() != removed.GetLocation() {
 		return
 	}
+	if successor.Subtree.Load() == 0 {
+		requireWholeLoad(successor)
+	}
 	if c.setPrunedLeaf(successor, 0, false); successor.Subtree.Load() != 0 {
 		c.replaceStub(tree, successor, 0)
 	}
@@ -215,15 +217,18 @@ func (c *linkChanges) dropSuccessorRecord(tree *treeState, removed *node.Stub) {
 
 // replaceStub replaces old, which is in tree, by a stub with location and without a delta.
 func (c *linkChanges) replaceStub(tree *treeState, old *node.Stub, location segment.Location) *node.Stub {
-	subtree := old.Subtree.Load()
+	subtree, pruned := old.Subtree.Load(), old.Pruned.Load()
 	stub := node.NewStub(c.store.cache.memory, &node.StubContent{
-		Digest: old.GetDigest(), Label: old.GetLabel(), Subtree: subtree, Pruned: old.Pruned.Load(),
+		Digest: old.GetDigest(), Label: old.GetLabel(), Subtree: subtree, Pruned: pruned,
 		Location: location, ByteCount: old.ByteCount, Version: old.Version,
 	})
 	stub.Usage.Store(old.Usage.Load())
 	findLink(&tree.root, old.GetLabel()).Store(stub.GetReference())
 	added, removed := []*node.Stub{stub}, []*node.Stub{old}
 	c.store.cache.leaves.recordChanges(tree.treeKey, added, removed)
+	if pruned == 0 {
+		c.retired.AddSubtree(old.Pruned.Load()) // A reader may have set it since.
+	}
 	c.store.accountStubs(added, removed, c.latest.version)
 	if c.retired.Add(old.GetReference()); subtree == 0 {
 		c.orphans = append(c.orphans, old)

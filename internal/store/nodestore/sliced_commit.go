@@ -137,7 +137,6 @@ func (c *slicedCommit) copyStub(old *node.Stub) *node.Stub {
 	c.ownStubs[stub] = true
 	c.result.RemovedStubs = append(c.result.RemovedStubs, old)
 	c.result.Orphans = append(c.result.Orphans, old)
-	c.result.Retired.AddSubtree(old.Pruned.Load())
 	return stub
 }
 

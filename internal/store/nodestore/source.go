@@ -50,6 +50,8 @@ type source struct {
 	budgetBytes *atomic.Int64
 	// unlisted has the stubs that are in no snapshot, and so must stay out of the leafTable.
 	unlisted map[*node.Stub]bool
+	// deletedKeys has the keys that the commit after a prefetchRead deletes.
+	deletedKeys map[string]bool
 	// reservedBytes is the reservation of a commitRead, which lasts until release.
 	reservedBytes int64
 
@@ -112,10 +114,20 @@ type leafLoad struct {
 	stub     *node.Stub
 	location segment.Location
 	result   *node.Reference
+	// pruned, unless nil, may get a pruned leaf that covers key, in place of result.
+	pruned *node.Reference
+	key    []byte
 }
+
+func (l *leafLoad) hasPath() bool { return l.pruned != nil && *l.pruned != 0 }
 
 // LoadSubtrees implements node.Source.
 func (s *source) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) error {
+	return s.LoadPaths(stubs, nil, subtrees, nil)
+}
+
+// LoadPaths implements node.PathSource. keys and pruned may be nil.
+func (s *source) LoadPaths(stubs []*node.Stub, keys [][]byte, subtrees, pruned []node.Reference) error {
 	store, view := s.snapshot.store, s.snapshot.view
 	if view != nil && view.isClosed() {
 		return engine.ErrClosed
@@ -127,7 +139,12 @@ func (s *source) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) err
 				return s.snapshot.recordError(err)
 			}
 		} else if subtrees[index] = stub.Subtree.Load(); subtrees[index] == 0 {
-			loads = append(loads, leafLoad{stub, stub.GetLocation(), &subtrees[index]})
+			load := leafLoad{stub: stub, location: stub.GetLocation(), result: &subtrees[index]}
+			if keys != nil && keys[index] != nil && s.prefersPath(stub, keys[index]) {
+				load.pruned = &pruned[index]
+				load.key = keys[index]
+			}
+			loads = append(loads, load)
 		}
 	}
 	if s.budgetBytes != nil && s.budgetBytes.Add(-estimateLoadBytes(loads)) < 0 {
@@ -145,7 +162,11 @@ func (s *source) LoadSubtrees(stubs []*node.Stub, subtrees []node.Reference) err
 
 func estimateLoadBytes(loads []leafLoad) (byteCount int64) {
 	for _, load := range loads {
-		byteCount += estimateCachedBytes(load.stub)
+		if load.pruned != nil {
+			byteCount += estimatePathBytes(load.stub)
+		} else {
+			byteCount += estimateCachedBytes(load.stub)
+		}
 	}
 	return byteCount
 }
@@ -207,8 +228,11 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	builder.AllowsSparse = store.prefersSparse()
 	if !isCached {
 		builder.Allocator = s.newPrivateAllocator(byteCount)
+		err = s.loadPaths(reader, loads, contents, false)
 		for index := 0; index < len(loads) && err == nil; index++ {
-			*loads[index].result, err = reader.decoder.DecodeLeaf(loads[index].stub, contents[index], builder)
+			if !loads[index].hasPath() {
+				*loads[index].result, err = reader.decoder.DecodeLeaf(loads[index].stub, contents[index], builder)
+			}
 		}
 		return err
 	}
@@ -216,7 +240,11 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	builder.Allocator = &reader.allocator
 	defer reader.allocator.ReturnSpareBlocks()
 	listed := make([]*node.Stub, 0, segment.MaxBatchLength)
+	err = s.loadPaths(reader, loads, contents, true)
 	for index := 0; index < len(loads) && err == nil; index++ {
+		if loads[index].hasPath() {
+			continue
+		}
 		stub := loads[index].stub
 		if *loads[index].result, err = reader.cacheLeaf(stub, contents[index]); !s.unlisted[stub] {
 			listed = append(listed, stub)

@@ -176,6 +176,9 @@ func (f *fixture) commit(changes ...nodetrie.Change) nodetrie.Result {
 	old, oldStubs, result := f.getLatest(), f.listStubs(), f.mustCommit(changes)
 	f.version++
 	f.prunedChangeCount += len(result.Orphans)
+	for _, stub := range result.RemovedStubs {
+		result.Retired.AddSubtree(stub.Pruned.Load())
+	}
 	f.retire(result.Retired)
 	f.snapshots = append(f.snapshots, &snapshot{root: result.Root, model: applyToModel(old.model, changes)})
 	f.checkSnapshot(f.getLatest())

@@ -102,9 +102,9 @@ func (c *commit) newStub(subtree nodehash.Subtree, content *node.StubContent) no
 
 func (c *commit) removeStub(stub *node.Stub) {
 	c.result.Retired.Add(stub.GetReference())
-	c.result.Retired.AddSubtree(stub.Pruned.Load())
 	c.result.RemovedStubs = append(c.result.RemovedStubs, stub)
 	if stub.Version == c.version {
+		c.result.Retired.AddSubtree(stub.Pruned.Load())
 		c.recentStubs = append(c.recentStubs, stub)
 	}
 }

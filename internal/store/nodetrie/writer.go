@@ -56,11 +56,15 @@ func NewWriter(memory *Memory, options Options) *Writer {
 	return &Writer{memory: memory, options: options}
 }
 
+// GetLeafLimit returns the limit at which w cuts leaves.
+func (w *Writer) GetLeafLimit() node.SizeLimit { return w.options.Limits.Leaf }
+
 // Result is the outcome of a commit. The caller either makes Root the tree's latest, and frees Retired once no reader has
 // an older one, or passes the result to Discard.
 type Result struct {
 	Root node.Root
-	// Retired has the blocks that Root does not reach, of the old root and of the commit itself.
+	// Retired has the blocks that Root does not reach, of the old root and of the commit itself. It lacks the pruned leaves of
+	// the stubs of earlier versions, which a reader may still set.
 	Retired BlockList
 	// AddedStubs has the stubs that only Root reaches, and RemovedStubs those that only the old root reaches, in any order.
 	AddedStubs, RemovedStubs []*node.Stub

@@ -14,13 +14,22 @@ import (
 func (v *traversal) completeSearches(b *searchBatch) error {
 	for v.advanceSearches(b); len(b.pending) > 0; v.advanceSearches(b) {
 		for _, d := range b.pending {
-			v.requestLoad(d.node)
+			v.requestPath(d.node, v.getPathKey(b, d))
 		}
 		if err := v.loadRequested(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// getPathKey returns the key whose path is all that the blocked descent d needs of its leaf, or nil.
+func (v *traversal) getPathKey(b *searchBatch, d descent) []byte {
+	first := &b.list[d.start]
+	if d.end > d.start+1 || v.prunedLeaves[d.node] != 0 || v.precedesCommit && !first.isInside {
+		return nil
+	}
+	return b.getKey(first)
 }
 
 // maxGroupLength is the number of searches at which a group of descents ends. Their nodes fit in the CPU's second-level cache.
@@ -193,7 +202,7 @@ func (v *traversal) passStubs(b *searchBatch) {
 				break
 			}
 			first.searchResult = searchResult{node: d.node, comparison: result, stub: reference, isBlocked: needsLeaf}
-			if needsLeaf && (result.isInside || !v.precedesCommit) {
+			if needsLeaf && (!v.precedesCommit || result.isInside && v.trees[0].canChangePath(stub, b.getKey(first))) {
 				v.searchPrunedLeaf(first, b.getKey(first))
 			}
 			d.end, d.sharedBits = b.findRunEnd(d.start, d.end, first.sharedBits+1)

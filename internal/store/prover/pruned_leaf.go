@@ -31,12 +31,16 @@ func (v *traversal) getPrunedLeaf(index nodeIndex) node.Reference {
 		return pruned
 	}
 	if pruned = v.nodes[index].reference.GetStub().Pruned.Load(); pruned != 0 {
-		if v.prunedLeaves == nil {
-			v.prunedLeaves = map[nodeIndex]node.Reference{}
-		}
-		v.prunedLeaves[index] = pruned
+		v.setPrunedLeaf(index, pruned)
 	}
 	return pruned
+}
+
+func (v *traversal) setPrunedLeaf(index nodeIndex, pruned node.Reference) {
+	if v.prunedLeaves == nil {
+		v.prunedLeaves = map[nodeIndex]node.Reference{}
+	}
+	v.prunedLeaves[index] = pruned
 }
 
 // searchPrunedLeaf ends s, which is blocked at a missing stub, if the stub's pruned leaf covers key.

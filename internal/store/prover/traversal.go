@@ -37,6 +37,8 @@ const (
 	missingStub stubState = iota + 1
 	// requestedStub is missing, and in traversal.requests.
 	requestedStub
+	// repeatedStub is requestedStub for several reads, which need its whole leaf.
+	repeatedStub
 	// enteredStub has been replaced by its subtree.
 	enteredStub
 )
@@ -58,12 +60,13 @@ type traversal struct {
 	// loadsNeighbors makes a search load each leaf whose label in a proof it starts with, because a proof opens that leaf's
 	// root. Otherwise it loads only a leaf that may hold its key.
 	loadsNeighbors bool
-	// precedesCommit makes a search load the whole leaf that its key is beside, which a commit needs to widen the label.
+	// precedesCommit makes a search load the whole leaf that its key is beside, which a commit needs to widen the label, or
+	// whose pruned leaf cannot take the change. The traversal then has one tree.
 	precedesCommit bool
 	// prunedLeaves holds those of the missing stubs.
 	prunedLeaves map[nodeIndex]node.Reference
 	// requests holds the stubs that the next call of loadRequested replaces.
-	requests []nodeIndex
+	requests []loadRequest
 	// beforeLoad, unless nil, is called before each round of loads, which its error cancels.
 	beforeLoad func(byteCount int) error
 
@@ -74,13 +77,20 @@ type traversal struct {
 	prefetches prefetchQueue
 }
 
+// loadRequest asks for the leaf of a missing stub. Unless key is nil, a pruned leaf that covers it will do.
+type loadRequest struct {
+	node nodeIndex
+	key  []byte
+}
+
 type visitedTree struct {
 	Tree
 	root nodeIndex
 	// The remaining fields describe the tree's share of a round of loads.
-	requests []nodeIndex
-	stubs    []*node.Stub
-	subtrees []node.Reference
+	requests         []nodeIndex
+	stubs            []*node.Stub
+	keys             [][]byte
+	subtrees, pruned []node.Reference
 }
 
 func (v *traversal) reset() {
@@ -135,7 +145,7 @@ func (v *traversal) getFragment(index nodeIndex) *fragment.Fragment {
 // traversal finds that it needs the disk.
 func (v *traversal) enterStub(index nodeIndex) bool {
 	visited := &v.nodes[index]
-	if visited.stubState == missingStub || visited.stubState == requestedStub {
+	if visited.stubState != 0 && visited.stubState != enteredStub {
 		return false
 	}
 	subtree := visited.reference.GetStub().UseSubtree()
@@ -149,10 +159,16 @@ func (v *traversal) enterStub(index nodeIndex) bool {
 }
 
 // requestLoad adds the missing stub at index to the next round of loads.
-func (v *traversal) requestLoad(index nodeIndex) {
-	if visited := &v.nodes[index]; visited.stubState == missingStub {
+func (v *traversal) requestLoad(index nodeIndex) { v.requestPath(index, nil) }
+
+// requestPath is requestLoad with loadRequest.key.
+func (v *traversal) requestPath(index nodeIndex, key []byte) {
+	switch visited := &v.nodes[index]; visited.stubState {
+	case missingStub:
 		visited.stubState = requestedStub
-		v.requests = append(v.requests, index)
+		v.requests = append(v.requests, loadRequest{index, key})
+	case requestedStub:
+		visited.stubState = repeatedStub
 	}
 }
 
@@ -167,22 +183,27 @@ func (v *traversal) findTree(index nodeIndex) *visitedTree {
 	return &v.trees[position]
 }
 
-// loadRequested replaces the requested stubs by their subtrees, in one round. It calls the sources of several trees concurrently.
+// loadRequested replaces the requested stubs by their subtrees, or finds their pruned leaves, in one round.
+// It calls the sources of several trees concurrently.
 func (v *traversal) loadRequested() error {
 	if len(v.requests) == 0 {
 		return nil
 	}
 	var trees []*visitedTree
 	byteCount := 0
-	for _, index := range v.requests {
+	for _, request := range v.requests {
+		index := request.node
 		tree, stub := v.findTree(index), v.nodes[index].reference.GetStub()
 		if !slices.Contains(trees, tree) {
 			trees = append(trees, tree)
-			tree.requests, tree.stubs, tree.subtrees = tree.requests[:0], tree.stubs[:0], tree.subtrees[:0]
+			tree.requests, tree.stubs, tree.keys = tree.requests[:0], tree.stubs[:0], tree.keys[:0]
+		}
+		if v.nodes[index].stubState == repeatedStub {
+			request.key = nil
 		}
 		tree.requests = append(tree.requests, index)
 		tree.stubs = append(tree.stubs, stub)
-		tree.subtrees = append(tree.subtrees, 0)
+		tree.keys = append(tree.keys, request.key)
 		v.nodes[index].stubState = missingStub
 		byteCount += int(stub.ByteCount)
 	}
@@ -193,19 +214,35 @@ func (v *traversal) loadRequested() error {
 	}
 	var group errgroup.Group
 	for _, tree := range trees[1:] {
-		group.Go(func() error { return v.loadTree(tree) })
+		group.Go(tree.loadStubs)
 	}
-	return cmp.Or(v.loadTree(trees[0]), group.Wait())
-}
-
-func (v *traversal) loadTree(tree *visitedTree) error {
-	defer clear(tree.stubs)
-	if err := tree.Source.LoadSubtrees(tree.stubs, tree.subtrees); err != nil {
+	if err := cmp.Or(trees[0].loadStubs(), group.Wait()); err != nil {
 		return err
 	}
-	for position, index := range tree.requests {
-		v.nodes[index].reference = tree.subtrees[position]
-		v.nodes[index].stubState = enteredStub
+	for _, tree := range trees {
+		for position, index := range tree.requests {
+			if subtree := tree.subtrees[position]; subtree != 0 {
+				v.nodes[index].reference = subtree
+				v.nodes[index].stubState = enteredStub
+			} else {
+				v.setPrunedLeaf(index, tree.pruned[position])
+			}
+		}
 	}
 	return nil
+}
+
+func (t *visitedTree) canChangePath(stub *node.Stub, key []byte) bool {
+	source, hasPaths := t.Source.(node.PathSource)
+	return !hasPaths || source.CanChangePath(stub, key)
+}
+
+func (t *visitedTree) loadStubs() error {
+	defer clear(t.stubs)
+	t.subtrees = appendZeros(t.subtrees[:0], len(t.stubs))
+	t.pruned = appendZeros(t.pruned[:0], len(t.stubs))
+	if source, hasPaths := t.Source.(node.PathSource); hasPaths {
+		return source.LoadPaths(t.stubs, t.keys, t.subtrees, t.pruned)
+	}
+	return t.Source.LoadSubtrees(t.stubs, t.subtrees)
 }
