@@ -85,11 +85,14 @@ func (p *pipeline) purgeUpTo(ctx context.Context, root *Root, last purgeRecord) 
 		}
 	}
 	if len(scope.Trees) > 0 {
+		before := p.store.GetStatistics()
 		if err := p.store.Purge(ctx, scope); err != nil {
 			return last, err
 		}
+		after := p.store.GetStatistics() // The written bytes include those of the concurrent blocks.
 		p.replica.logger.Info("purged taken-down documents", "height", next.Height, "trees", scope.Trees, "whole_trees", scope.WholeTrees,
-			"documents", len(scope.Fingerprints), "duration", time.Since(start))
+			"documents", len(scope.Fingerprints), "duration", time.Since(start), "disk_bytes", before.DiskBytes, "written_bytes", after.WrittenBytes-before.WrittenBytes,
+			"cleaned_bytes", after.CleanedBytes-before.CleanedBytes, "zeroed_bytes", after.ZeroedBytes-before.ZeroedBytes)
 	}
 	data, err := json.Marshal(next)
 	if err != nil {

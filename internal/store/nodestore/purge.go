@@ -18,7 +18,8 @@ import (
 const (
 	purgePollInterval = 10 * time.Millisecond
 	// A segment is cleaned, and not zeroed in parts, if its live records are at most maxCopyFactor times the size of those to erase.
-	maxCopyFactor = 2
+	// Zeroing reads each page of a record, and writes the first twice.
+	maxCopyFactor = 4
 )
 
 // checkpointRequest asks for a checkpoint of at least version that starts after the request.

@@ -98,8 +98,8 @@ func expireHistory(t *testing.T, store *Store) {
 	requireNoError(t, store.Checkpoint(store.Latest(), nil))
 }
 
-// TestEveryDamagedByteOfASegmentIsRepaired covers leaves with and without a delta, dead records, the index and footers.
-func TestEveryDamagedByteOfASegmentIsRepaired(t *testing.T) {
+// TestDamagedByteOfAnyFileIsRepaired covers leaves with and without a delta, dead records, the index, footers and the manifest.
+func TestDamagedByteOfAnyFileIsRepaired(t *testing.T) {
 	t.Parallel()
 	options := newSmallOptions()
 	options.EngineLimits = newLimits(16, 1500, 16, 8)
@@ -121,9 +121,6 @@ func TestEveryDamagedByteOfASegmentIsRepaired(t *testing.T) {
 		}
 	}
 	for name, content := range files {
-		if path.Ext(name) != ".segment" {
-			continue
-		}
 		damaged := maps.Clone(files)
 		for offset := 0; offset < len(content); offset += 7 {
 			if !isPadding(content, offset) || offset%1024 == 7 {
@@ -131,6 +128,9 @@ func TestEveryDamagedByteOfASegmentIsRepaired(t *testing.T) {
 				damaged[name][offset] ^= 0x10
 				check(fmt.Sprintf("byte %d of %s", offset, name), damaged)
 			}
+		}
+		if path.Ext(name) != ".segment" {
+			continue
 		}
 		damaged[name] = content[:100]
 		check("truncated "+name, damaged)

@@ -180,6 +180,9 @@ func (s *subtreeSearch) searchSnapshot(snapshot *Snapshot) []byte {
 		return nil
 	}
 	s.searchedHashes[header.Hash] = true
+	if header.GetCount() > s.getMaxVersionBytes() {
+		return nil
+	}
 	stubs := listStubs(subtree)
 	if len(stubs) > 1 && uint64(countLeafBytes(stubs)) != s.byteCount {
 		return nil

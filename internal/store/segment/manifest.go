@@ -23,7 +23,8 @@ const (
 )
 
 // The manifest is one frame: the Format, the number of segments, each one's number, length and tags
-// in ascending order of number, and the caller's state.
+// in ascending order of number, and the caller's state. In NodeFormat, each half of the file has a copy, padded to whole
+// sectors, because no peer can supply it.
 const (
 	// ManifestName is the name of the manifest's file.
 	ManifestName  = "checkpoint"
@@ -56,16 +57,42 @@ func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
 		if err != nil {
 			return err
 		}
-		data, err = io.ReadAll(handle)
-		return errors.Join(err, handle.Close())
+		defer handle.Close()
+		if data, err = io.ReadAll(handle); err == nil {
+			data, err = parseFrame(data)
+		}
+		if err == nil {
+			return nil
+		}
+		damage := fmt.Errorf("manifest: %w", err)
+		if data = readIntactHalf(handle); data == nil {
+			return damage
+		}
+		s.logger.Warn("one copy of the manifest is damaged", "directory", s.directory, "error", damage)
+		return nil
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	if data, err = parseFrame(data); err != nil {
-		return nil, nil, fmt.Errorf("manifest: %w", err)
-	}
 	return s.parseManifest(data)
+}
+
+// readIntactHalf returns the content of a copy of the manifest, or nil.
+func readIntactHalf(handle vfs.File) []byte {
+	info, err := handle.Stat()
+	if err != nil {
+		return nil
+	}
+	half := make([]byte, info.Size()/2)
+	for _, offset := range []int{0, len(half)} {
+		if _, err := handle.ReadAt(half, int64(offset)); err != nil {
+			continue
+		}
+		if content, err := parseFrame(half); err == nil {
+			return content
+		}
+	}
+	return nil
 }
 
 func (s *Set) parseManifest(data []byte) ([]manifestEntry, []byte, error) {
@@ -148,6 +175,9 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 
 // replaceManifest syncs the directory twice, so that the new segments exist before a manifest lists them.
 func (s *Set) replaceManifest(content []byte) error {
+	if s.format == NodeFormat {
+		content = slices.Repeat(append(content, make([]byte, alignUp(len(content))-len(content))...), 2)
+	}
 	path := s.fs.PathJoin(s.directory, ManifestName)
 	handle, err := s.fs.Create(path+".new", vfs.WriteCategoryUnspecified)
 	if err != nil {

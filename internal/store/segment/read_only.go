@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -18,7 +19,7 @@ type ReadOnlySet struct {
 
 // OpenReadOnly reads the manifest in directory. The result holds no open file.
 func OpenReadOnly(fs vfs.FS, directory string) (*ReadOnlySet, error) {
-	s := &ReadOnlySet{set: Set{fs: fs, directory: directory, format: NodeFormat, openedFormat: NodeFormat}}
+	s := &ReadOnlySet{set: Set{fs: fs, directory: directory, format: NodeFormat, openedFormat: NodeFormat, logger: slog.New(slog.DiscardHandler)}}
 	var err error
 	if _, s.State, err = s.set.readManifest(); err == nil && s.set.openedFormat != NodeFormat {
 		err = fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, s.set.openedFormat, NodeFormat)
