@@ -47,6 +47,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "There were more than four elections in 15 minutes."}
 
+      - alert: ProofjoinDamageFound
+        expr: increase(proofjoin_store_damage_found_total[10m]) > 0 or proofjoin_store_damaged_segments > 0
+        labels: {severity: warning}
+        annotations: {summary: "The replica found damage in its state, which it repairs from its peers. Check its disk."}
+
       - alert: ProofjoinReplicaRecovered
         expr: increase(proofjoin_recoveries_total[10m]) > 0
         labels: {severity: warning}

@@ -101,6 +101,20 @@ tests:
           - exp_labels: {job: proofjoin-bad, severity: warning}
             exp_annotations: {summary: "There were more than four elections in 15 minutes."}
 
+  - name: ProofjoinDamageFound
+    interval: 15s
+    input_series:
+      - {series: 'proofjoin_store_damage_found_total{job="proofjoin-bad", instance="a"}', values: 0x3 1x4}
+      - {series: 'proofjoin_store_damage_found_total{job="proofjoin-good", instance="a"}', values: 2x3 0x4}
+      - {series: 'proofjoin_store_damaged_segments{job="proofjoin-good", instance="a"}', values: 0x8}
+    alert_rule_test:
+      - {alertname: ProofjoinDamageFound, eval_time: 45s, exp_alerts: []}
+      - alertname: ProofjoinDamageFound
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: proofjoin-bad, instance: a, severity: warning}
+            exp_annotations: {summary: "The replica found damage in its state, which it repairs from its peers. Check its disk."}
+
   - name: ProofjoinReplicaRecovered
     interval: 15s
     input_series:
