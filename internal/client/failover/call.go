@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 const never = instant(math.MaxInt64)
@@ -37,6 +39,8 @@ type call struct {
 	upload *attempt
 	// last is the latest failure, and worst the most informative.
 	last, worst *Failure
+	// mayBeShed means that last is what an overload of writes causes. isAbandoned means that advance has ended the call for that.
+	mayBeShed, isAbandoned bool
 }
 
 // newCall returns a call whose first attempt is due. The caller sets wake.
@@ -85,6 +89,9 @@ func (c *call) countPending() (pendingCount int) {
 func (c *call) retry(now instant) (*attempt, instant) {
 	target := c.chooseTarget(now)
 	if c.isRetryPaid = c.isRetryPaid || c.isRetryFree(target, now) || c.table.spendBudget(); !c.isRetryPaid {
+		if c.isAbandoned = c.isShed(now) && c.countPending() == 0; c.isAbandoned {
+			return nil, never
+		}
 		c.retryTime = now + c.takeBackoff()
 		return c.advance(now)
 	}
@@ -197,6 +204,8 @@ func (c *call) handleSuccess(accepted *attempt, now instant) {
 func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Failure {
 	isFirstOutdated := failure.Kind == Outdated && !slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.hasFailedAs(Outdated) })
 	failed.failure, failed.endTime, c.last = failure, now, failure
+	// A request that the leader sheds in part fails as Pending, before the replica's wait has ended.
+	c.mayBeShed = c.class == Write && (failure.Kind == Overloaded || failure.Kind == Pending && now-failed.start < api.WriteWaitSeconds*time.Second)
 	if failure.Kind != declined {
 		c.recordWorst(failure)
 	}
@@ -223,12 +232,18 @@ func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Fa
 	switch isOver := isExhausted && c.countPending() == 0; {
 	case failure.Kind == Refused && (isOver || c.isRefusalFinal(failure)):
 		return failure
-	case isOver && c.worst.Kind == Pending && c.isShed(failure.Kind, now):
-		return c.table.overload.lastRefusal
 	case isOver:
-		return c.worst
+		return c.getFinalFailure(now)
 	}
 	return nil
+}
+
+// getFinalFailure returns the error of a call that has no further attempt.
+func (c *call) getFinalFailure(now instant) *Failure {
+	if c.worst.Kind == Pending && c.isShed(now) {
+		return c.table.overload.lastRefusal
+	}
+	return c.worst
 }
 
 // recordWorst counts a refusal as no answer until it is final, because one replica may lie.
@@ -241,10 +256,8 @@ func (c *call) recordWorst(failure *Failure) {
 	}
 }
 
-// isShed reports whether a lasting overload explains the failure of a write. A request that the leader sheds in part fails as Pending.
-func (c *call) isShed(kind Kind, now instant) bool {
-	return c.class == Write && (kind == Overloaded || kind == Pending) && c.table.overload.isLasting(now)
-}
+// isShed reports whether a lasting overload explains the last failure of a write.
+func (c *call) isShed(now instant) bool { return c.mayBeShed && c.table.overload.isLasting(now) }
 
 // scheduleRetry sets retryTime. An overloaded read or a shed write with nowhere to go and no budget gets none: waiting would
 // prolong the overload, and hide it from the caller until the timeout.
@@ -260,9 +273,11 @@ func (c *call) scheduleRetry(kind Kind, now instant) (isScheduled bool) {
 		c.isRetryPaid = true
 	case c.hedgeBase.isPending && c.hedgeBase.isLarge():
 		c.retryTime = never // A hedge takes its place once the upload has had its time.
-	case c.isShed(kind, now) && !next.isHealthy(c.class, now):
-		c.backoff, c.retryTime = maxBackoff, never
-		if c.isRetryPaid = c.table.spendBudget(); c.isRetryPaid {
+	case c.isShed(now) && isPromising && len(c.attempts) < maxRefuserCount:
+	case c.isShed(now):
+		c.backoff, c.retryTime = maxShedRetryAge, never
+		mayRetry := now-c.start < maxShedRetryAge || c.request.Upload != nil
+		if c.isRetryPaid = mayRetry && c.table.spendBudget(); c.isRetryPaid {
 			c.retryTime = now + c.takeBackoff()
 		}
 	case kind == Overloaded && c.class == Write:

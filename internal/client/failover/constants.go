@@ -46,6 +46,9 @@ const (
 	// the budget. An overload ends after overloadTimeout without a refusal.
 	lastingOverloadTime = 3 * time.Second
 	overloadTimeout     = 5 * time.Second
+	// In a lasting overload, a write repeats an endpoint only if its call is younger than maxShedRetryAge, and after a backoff of at
+	// most that. So the caller has its refusal within 1.5 s. An upload is exempt, because it may take longer than that by itself.
+	maxShedRetryAge = 500 * time.Millisecond
 
 	// WriteSlotFactor scales Config.MaxInFlight for writes, which each last a block or two.
 	WriteSlotFactor = 4

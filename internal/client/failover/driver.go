@@ -40,6 +40,8 @@ func (d *driver) run() (*Response, error) {
 		if started != nil {
 			d.send(started)
 			continue
+		} else if d.call.isAbandoned {
+			return nil, d.call.getFinalFailure(now)
 		}
 		d.timer.Reset(wakeTime - now)
 		var finished *exchange

@@ -179,6 +179,28 @@ func TestWriteFailsAtOnceInALastingOverload(t *testing.T) {
 	})
 }
 
+// The budget of a client with few calls would pay for retries until their timeouts.
+func TestNoSmallWriteWaitsInALastingOverload(t *testing.T) {
+	for _, endpointCount := range []int{1, 4, 24} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newWriteFleet(t, endpointCount)
+			replicas.setFault(endpointCount, refuse(api.Overloaded))
+			var calls sync.WaitGroup
+			for overloadStart := time.Now(); time.Since(overloadStart) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
+				calls.Go(func() {
+					limit := max(time.Until(overloadStart.Add(3*time.Second)), 0) + 1500*time.Millisecond
+					start := time.Now()
+					failure, ok := errors.AsType[*failover.Failure](call(t.Context(), pool, ""))
+					if !ok || failure.Kind != failover.Overloaded || time.Since(start) > limit {
+						t.Errorf("%d endpoints: a call ended with %v after %v, expected an overload within %v", endpointCount, failure, time.Since(start), limit)
+					}
+				})
+			}
+			calls.Wait()
+		})
+	}
+}
+
 // The backlog of an outage is six times the limit of attempts, and new calls take 70% of the capacity.
 func TestBriefStallDelaysNoReadByMuchMoreThanItsLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -16,6 +16,10 @@ const MAX_LARGE_ATTEMPT_COUNT = 5;
 const MIN_BACKOFF_MS = 20;
 /** It is also how long other endpoints are preferred to a busy one. */
 const MAX_BACKOFF_MS = 1000;
+/** In a lasting overload, only an upload or a younger call repeats an endpoint, so the caller has its refusal within 1.5 s. */
+const MAX_SHED_RETRY_AGE_MS = 500;
+/** A replica holds a request for this long, unless each of its writes has a result or is shed. */
+const WRITE_WAIT_MS = 3000;
 /** A refusal is not signed, so it takes three, from a majority of the members or from eight endpoints. */
 const MIN_REFUSAL_COUNT = 3;
 const MAX_REFUSER_COUNT = 8;
@@ -45,6 +49,8 @@ export class Call<T> {
   /** The acknowledged attempt of `request.upload`, or undefined while the writes have to be uploaded. */
   private upload: Attempt | undefined;
   private lastKind: FailureKind | undefined;
+  /** Whether the last failure is what an overload of writes causes. */
+  private mayBeShed = false;
   private worst: { precedence: number; error: ProofjoinError } | undefined;
 
   constructor(
@@ -200,6 +206,7 @@ export class Call<T> {
     const testsIdleEndpoint = slotCount === 0 && (failureTime < 0 || now - failureTime >= MAX_BACKOFF_MS);
     this.isRetryPaid ||= isLikelyToSucceed || testsIdleEndpoint || table.spendBudget();
     const isAlone = this.pending.length === 0;
+    if (!this.isRetryPaid && isAlone && this.isShed(now) && this.worst) throw this.getFinalError(this.worst.error, now);
     if (!this.isRetryPaid) this.retryTime = now + this.takeBackoffMs();
     else if (this.hasFreeSlot(target))
       this.reserved = new Attempt(table, request.class, target, isAlone ? target.route : table.createRoute());
@@ -302,6 +309,9 @@ export class Call<T> {
     const hasAttemptsLeft = this.attempts.length < this.maxAttempts;
     const isFirstOutdated = kind === "outdated" && !this.attempts.some(({ failureKind }) => failureKind === "outdated");
     this.lastKind = failed.failureKind = kind;
+    // A request that the leader sheds in part fails as pending, before the replica's wait has ended.
+    this.mayBeShed =
+      this.request.class === "write" && (kind === "overloaded" || (kind === "pending" && now - failed.start < WRITE_WAIT_MS));
     if (kind !== "declined") this.recordFailure(failed, kind, error);
     if (kind === "overloaded" && this.request.class === "write") this.table.overload.recordRefusal(error, now);
     const showsLostUpload = kind === "pending" || (kind === "overloaded" && failed.target === this.upload?.target);
@@ -317,13 +327,17 @@ export class Call<T> {
     this.retryTime = hasAttemptsLeft ? now + this.takeRetryDelayMs(kind, now) : Infinity;
     const isOver = this.retryTime === Infinity && this.pending.length === 0;
     if (kind === "refused" && (isOver || this.isRefusalFinal(error))) throw error;
-    const isExplainedByOverload = this.worst?.precedence === KINDS.indexOf("pending") && this.isShed(kind, now);
-    if (isOver) throw (isExplainedByOverload ? this.table.overload.lastRefusal : this.worst?.error) ?? error;
+    if (isOver) throw this.getFinalError(this.worst?.error ?? error, now);
   }
 
-  /** Whether a lasting overload explains the failure of a write. A request that the leader sheds in part fails as pending. */
-  private isShed(kind: FailureKind, now: number): boolean {
-    return this.request.class === "write" && (kind === "overloaded" || kind === "pending") && this.table.overload.isLasting(now);
+  private getFinalError(worstError: ProofjoinError, now: number): ProofjoinError {
+    const isExplainedByOverload = this.worst?.precedence === KINDS.indexOf("pending") && this.isShed(now);
+    return (isExplainedByOverload ? this.table.overload.lastRefusal : undefined) ?? worstError;
+  }
+
+  /** Whether a lasting overload explains the last failure of a write. */
+  private isShed(now: number): boolean {
+    return this.mayBeShed && this.table.overload.isLasting(now);
   }
 
   private recordFailure({ target: { url } }: Attempt, kind: Exclude<FailureKind, "declined">, error: ProofjoinError): void {
@@ -347,17 +361,18 @@ export class Call<T> {
     }
     if (hedgeBase?.isPending && hedgeBase.uploadMs > 0) return Infinity;
     const next = this.chooseTarget(now);
-    if (this.isShed(kind, now) && !next.isHealthy(request.class, now)) {
-      this.backoffMs = MAX_BACKOFF_MS;
-      this.isRetryPaid = this.table.spendBudget();
+    const isUntried = this.countUses(next, now) === 0 || (kind === "refused" && this.mayUseLoadBalancers);
+    const isPromising = isUntried && next.isHealthy(request.class, now) && attempts.length < MAX_REFUSER_COUNT;
+    if (this.isShed(now)) {
+      if (isPromising) return 0;
+      this.backoffMs = MAX_SHED_RETRY_AGE_MS;
+      this.isRetryPaid = (now - this.start < MAX_SHED_RETRY_AGE_MS || request.upload !== undefined) && this.table.spendBudget();
       return this.isRetryPaid ? this.takeBackoffMs() : Infinity;
     }
     if (kind === "overloaded" && request.class === "write") {
       this.backoffMs = MAX_BACKOFF_MS;
       return this.takeBackoffMs();
     }
-    const isUntried = this.countUses(next, now) === 0 || (kind === "refused" && this.mayUseLoadBalancers);
-    const isPromising = isUntried && next.isHealthy(request.class, now) && attempts.length < MAX_REFUSER_COUNT;
     if (isPromising || (attempts.length === 1 && kind !== "overloaded")) return 0;
     const paysNow = kind === "overloaded" && request.class === "read";
     if (paysNow && !this.table.spendBudget()) return Infinity;
