@@ -27,8 +27,9 @@ type LeaderInfo struct {
 
 type leaderState struct {
 	LeaderInfo
-	// commit is the highest commit index that the leader has announced.
+	// commit is the highest commit index that the leader has announced, first at commitAt.
 	commit   uint64
+	commitAt time.Duration
 	baseline delayBaseline
 	// clockValidAt is the time of its first message after a silence, or of the last whose clock was valid apart from the delay.
 	clockValidAt time.Duration
@@ -57,7 +58,7 @@ func (e *Machine) receiveFromLeader(view *View, message *Message) bool {
 		leader.clockValidAt = view.Now
 	}
 	if message.Term > leader.Term || message.Commit > leader.commit {
-		leader.commit, e.lastProgress = message.Commit, view.Now
+		e.recordProgress(view, message)
 	}
 	leader.LeaderInfo = LeaderInfo{Peer: message.Peer, Term: message.Term, HeardAt: view.Now}
 	isValid, limit, delay := message.HasValidClock() && !message.HasFalseStamps, getDelayLimit(view), time.Duration(0)
@@ -88,6 +89,17 @@ func (e *Machine) receiveFromLeader(view *View, message *Message) bool {
 		return view.Now >= leader.baseline.campaignEnd
 	}
 	return overdue >= maxBaselineTimeout-Timeout
+}
+
+// recordProgress takes a message with a new term or commit index. A leader that is being cut off commits a few old entries whenever
+// a route returns. So after a stall that has ended the lease, the first commit counts only for the time that its entries cover.
+func (e *Machine) recordProgress(view *View, message *Message) {
+	leader, progress := &e.leader, view.Now
+	if message.Term == leader.Term && view.Now-leader.commitAt >= stallTimeout+view.BlockGap-leaseMargin {
+		const maxEntryCount = 1 << 10 // It keeps the product from overflowing.
+		progress = min(progress, e.lastProgress+time.Duration(min(message.Commit-leader.commit, maxEntryCount))*view.BlockGap)
+	}
+	leader.commit, leader.commitAt, e.lastProgress = message.Commit, view.Now, progress
 }
 
 func getDelayLimit(view *View) time.Duration {
