@@ -34,7 +34,7 @@ type blockBuilder struct {
 	built *state.Block
 	// hasBacklog means that a limit ended that block, so that writes may still be waiting.
 	hasBacklog bool
-	noncePause noncePause
+	noncePause flow.NoncePause
 }
 
 // getTimedWork returns the allowances of block that flow control counts. state.SharedAllowance is too small to take
@@ -62,7 +62,7 @@ func (b *blockBuilder) buildPayload(targetBytes int) []byte {
 	r.sendRefusals(refusals)
 	b.hasBacklog = reachesLimit(batch, limit)
 	block := &state.Block{Writes: batch.Writes, Allowances: batch.Allowances, SegmentKind: batch.SegmentKind}
-	if b.noncePause.mayProposeNonces(now, r.quorumTimestamp.Load()) {
+	if b.noncePause.MayProposeNonces(now, r.quorumTimestamp.Load()) {
 		block.NonceRoots = r.nonceRoots.take()
 	}
 	if hasRoom := limit.Bytes > 0 && limit.Work > 0; hasRoom && b.hasJobs.Load() && r.flowWindow.IsStepDue(now) {
@@ -88,7 +88,7 @@ func reachesLimit(batch flow.Batch, limit flow.BlockLimit) bool {
 // AddProposal implements consensus.Pacer.
 func (b *blockBuilder) AddProposal(timestamp int64) {
 	if len(b.built.NonceRoots) == 0 {
-		b.noncePause.restart(time.Now())
+		b.noncePause.Restart(time.Now())
 	}
 	b.replica.flowWindow.AddProposal(time.Now(), timestamp, getTimedWork(b.built), b.built.JobAllowance > 0)
 	b.replica.queue.AddProposal(timestamp)

@@ -17,8 +17,6 @@ const (
 	// nonceInterval is the least time between two batches of nonces. It limits a replica to one nonce root
 	// for each block, whatever its clients send.
 	nonceInterval = 100 * time.Millisecond
-	// maxNonceOnlyTime is how long every block may have nonces while no certificate arrives.
-	maxNonceOnlyTime = time.Second
 )
 
 // nonceBatcher collects the nonces that arrive within one nonceInterval.
@@ -126,22 +124,4 @@ func (p *pendingNonceRoots) take() (roots []trie.Hash) {
 	defer p.mutex.Unlock()
 	roots, p.held, p.arrived = p.held, p.arrived, nil
 	return roots
-}
-
-// noncePause makes the leader propose one block without nonces after maxNonceOnlyTime without a certificate. A voter whose clock is
-// ahead signs no other. If the quorum needs that voter, clients that keep sending nonces would otherwise stop all certificates.
-type noncePause struct {
-	// start is the time of the last new certificate or block without nonces. certifiedTimestamp is that of the last call.
-	start              time.Time
-	certifiedTimestamp int64
-}
-
-func (p *noncePause) restart(now time.Time) { p.start = now }
-
-func (p *noncePause) mayProposeNonces(now time.Time, certifiedTimestamp int64) bool {
-	if certifiedTimestamp != p.certifiedTimestamp {
-		p.certifiedTimestamp = certifiedTimestamp
-		p.restart(now)
-	}
-	return now.Sub(p.start) < maxNonceOnlyTime
 }

@@ -62,5 +62,5 @@ func (p *pipeline) getReport(now time.Time) flow.Report {
 		executedTimestamp = latest.Header.Timestamp
 	}
 	lag := time.Duration(p.replica.quorumTimestamp.Load()-executedTimestamp) * time.Microsecond
-	return flow.NewReport(p.timer.GetCost(now), lag)
+	return p.timer.GetReport(now, lag)
 }

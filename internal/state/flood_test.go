@@ -111,7 +111,7 @@ func simulateFlood(t *testing.T, flood floodOptions) (result floodResult) {
 				timer.FinishBlock(start.Add(blocks[0].certificateTime), blocks[0].usedWork)
 			}
 		}
-		window.SetPace(flow.Histogram{flow.NewReport(timer.GetCost(now), 0): 1}.GetPace(1), interval)
+		window.SetPace(flow.Histogram{timer.GetReport(now, 0): 1}.GetPace(1), interval)
 		maps.DeleteFunc(floodArrivals, func(_ *write.Signed, arrival time.Duration) bool { return elapsed-arrival > requestTimeout })
 		for len(floodArrivals) < flood.concurrency {
 			origin := flow.Origin{Replica: floodReplica, RequestID: uint64(len(floodWrites))}

@@ -37,23 +37,59 @@ func TestCostExcludesIdleTimeAndTheOverlapOfStages(t *testing.T) {
 	for _, blocks := range []struct{ interval, latency time.Duration }{{time.Second, 100 * ms}, {100 * ms, 300 * ms}} {
 		var timer ExecutionTimer
 		end := runBlocks(&timer, 0, blocks.interval, blocks.latency, testAllowance/2)
-		requireCost(t, timer.GetCost(toTime(end+time.Hour)), testCost)
+		requireCost(t, timer.getCost(toTime(end+time.Hour)), testCost)
 	}
 }
 
 func TestUnusedAllowancesMakeNoVoterSeemFast(t *testing.T) {
 	var timer ExecutionTimer
 	end := runBlocks(&timer, 0, time.Second, ms, testAllowance/100)
-	requireCost(t, timer.GetCost(toTime(end)), Cost(ms)/Cost(blockWork+maxAllowanceFactor*testAllowance/100))
+	requireCost(t, timer.costFloor, Cost(ms)/Cost(blockWork+maxAllowanceFactor*testAllowance/100))
+	// The full use of such a window would take 100 times as long as its blocks have.
+	windowWork := Histogram{timer.GetReport(toTime(end), 0): 1}.GetPace(1).QuorumCost.getWork(windowTime + testInterval)
+	if fullTime := testCost.getTime(windowWork); fullTime > 2400*ms {
+		t.Errorf("the allowances of the window take %v, expected at most 2.4s", fullTime)
+	}
+}
+
+// The writes use a 28th of their allowances, as puts of a profile without posts do.
+func TestWaitsForACoreDoNotShrinkBlocksWithUnusedAllowances(t *testing.T) {
+	const unusedFactor, coreWait, expectedLimit = 28, 50 * ms, work.Units(25_000)
+	window, timer, now := newOpenWindow(Pace{}), &ExecutionTimer{}, toTime(0)
+	for number := range 200 {
+		allowance := window.GetBlockLimit(now)
+		timer.StartBlock(now, allowance)
+		if now = now.Add(testCost.getTime(allowance / unusedFactor)); number >= 10 {
+			now = now.Add(coreWait)
+		}
+		timer.FinishBlock(now, allowance/unusedFactor)
+		window.SetPace(Histogram{timer.GetReport(now, 0): 1}.GetPace(1), testInterval)
+		if now = now.Add(testInterval - coreWait); number > 0 && allowance < expectedLimit {
+			t.Fatalf("block %d has %d units, expected at least %d", number, allowance, expectedLimit)
+		}
+	}
 }
 
 func TestCostRisesDuringASlowBlockAndRecovers(t *testing.T) {
 	var timer ExecutionTimer
-	requireCost(t, timer.GetCost(toTime(0)), initialCost)
+	requireCost(t, timer.getCost(toTime(0)), initialCost)
 	start := runBlocks(&timer, 0, time.Second, 100*ms, testAllowance)
 	timer.StartBlock(toTime(start), testAllowance)
-	requireCost(t, timer.GetCost(toTime(start+time.Second)), 10*testCost)
+	requireCost(t, timer.getCost(toTime(start+time.Second)), 10*testCost)
 	timer.FinishBlock(toTime(start+time.Minute), testAllowance)
-	requireCost(t, timer.GetCost(toTime(start+time.Minute)), 600*testCost)
-	requireCost(t, timer.GetCost(toTime(runBlocks(&timer, start+time.Minute, time.Second, 100*ms, testAllowance))), testCost)
+	requireCost(t, timer.getCost(toTime(start+time.Minute)), 600*testCost)
+	requireCost(t, timer.getCost(toTime(runBlocks(&timer, start+time.Minute, time.Second, 100*ms, testAllowance))), testCost)
+}
+
+func TestOnlyALagOfExecutionLimitsTheRate(t *testing.T) {
+	var timer ExecutionTimer
+	now := toTime(runBlocks(&timer, 0, time.Second, 100*ms, testAllowance))
+	getMinCost := func() Cost {
+		return Histogram{newReport(testCost, 0): 3, timer.GetReport(now, time.Second): 1}.GetPace(3).MinCost
+	}
+	if cost := getMinCost(); cost != 0 {
+		t.Errorf("MinCost is %v for a voter without a block, expected 0", cost)
+	}
+	timer.StartBlock(now, testAllowance)
+	requireCost(t, getMinCost(), testCost/pacedShare)
 }

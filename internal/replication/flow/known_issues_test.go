@@ -8,21 +8,6 @@ import (
 	"time"
 )
 
-// journal/execution-credit.md has the reasons for the cases in this file.
-
-// The allowances cannot show that the voters themselves become slower, and the first block takes the whole backlog.
-func TestKnownIssueVotersThatSlowDownWithABacklogDelayACertificate(t *testing.T) {
-	const maxLatency = 12 * time.Second
-	for _, listed := range listSlowdowns() {
-		if !listed.slowsDownWithABacklog() {
-			continue
-		}
-		if worst := listed.runSeeds(100); worst.maxLatency <= listed.limits.maxLatency || worst.maxLatency > maxLatency {
-			t.Errorf("%s: the longest latency is %v, expected the known issue, from %v to %v", listed.name, worst.maxLatency, listed.limits.maxLatency, maxLatency)
-		}
-	}
-}
-
 // countRefusalsAfterACrash returns how many of the writes that arrive in the 2 minutes after an outage of 6 s are refused.
 // load arrive in each testInterval, and a block takes 100, or coldCapacity in the first 15 s.
 func countRefusalsAfterACrash(load, coldCapacity int) (refusedCount int) {

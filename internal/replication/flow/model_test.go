@@ -110,11 +110,11 @@ func (m clusterModel) exchangeReports(now, interval time.Duration, voter *modelV
 	if reportInterval := GetReportInterval(interval); now >= voter.nextReport {
 		relayCount := min(int((interval-80*ms)/(40*ms)), 3)
 		arrival := m.interruptions.getResumeTime(now + voter.lastReportDelay + time.Duration(relayCount)*reportInterval)
-		voter.reports = append(voter.reports, modelReport{arrival, NewReport(voter.timer.GetCost(toTime(now)), 0)})
+		voter.reports = append(voter.reports, modelReport{arrival, voter.timer.GetReport(toTime(now), 0)})
 		voter.nextReport = now + reportInterval
 	}
 	for ; len(voter.reports) > 0 && voter.reports[0].arrival <= now; voter.reports = voter.reports[1:] {
-		window.SetPace(Pace{QuorumCost: voter.reports[0].report.getCost()}, interval)
+		window.SetPace(Pace{QuorumCost: voter.reports[0].report.getWindowCost()}, interval)
 	}
 }
 
@@ -140,7 +140,7 @@ func (m clusterModel) run(random *rand.Rand) (result modelResult) {
 		allowance := m.getWriteAllowance(0) * work.Units(m.getLoad(0)*interval.Seconds())
 		voter.timer.StartBlock(toTime(-time.Duration(m.getLoad(0)/m.getCapacity(0)*float64(interval))), allowance)
 		voter.timer.FinishBlock(toTime(0), allowance)
-		window.SetPace(Pace{QuorumCost: voter.timer.GetCost(toTime(0))}, interval)
+		window.SetPace(Pace{QuorumCost: voter.timer.getCost(toTime(0))}, interval)
 	}
 	for now := tickInterval; now < m.end; now += tickInterval {
 		isInterrupted := m.interruptions.getResumeTime(now) > now

@@ -32,8 +32,9 @@ const (
 	overloadWait   = 200 * time.Millisecond
 	overloadPeriod = time.Second
 	// A time of minStall or more without a certificate is added to burstWait, up to maxStall. Their sum
-	// is within the timeout of a client's call. The addition decays by 1/stallDecayDivisor of the elapsed
-	// time, so a load of up to 95% of the capacity recovers from a stall without a refusal.
+	// is within the timeout of a client's call. While writes wait, the addition decays by 1/stallDecayDivisor of the elapsed
+	// time, so a load of up to 95% of the capacity recovers from a stall without a refusal. Otherwise it decays by all of that
+	// time: it is for the backlog of the stall, and would delay the first refusal of a later overload.
 	minStall, maxStall = time.Second, 7 * time.Second
 	stallDecayDivisor  = 20
 	// callTimeout is the default of the SDKs. A call with less time left has probably waited elsewhere for the difference.
@@ -113,9 +114,9 @@ type Queue struct {
 	seed     maphash.Seed
 
 	mutex sync.Mutex
-	// lastCertificate is zero before the first. stallCredit was the addition to burstWait at stallEnd.
-	lastCertificate, stallEnd time.Time
-	stallCredit               time.Duration
+	// lastCertificate is zero before the first. stallCredit was the addition to burstWait at creditTime.
+	lastCertificate, creditTime time.Time
+	stallCredit                 time.Duration
 	termState
 }
 
@@ -132,6 +133,8 @@ type termState struct {
 	lastArrivalNumber, proposedOffset int64
 	// unexecuted holds the blocks with writes whose deferrals are still unknown, oldest first.
 	unexecuted []*unexecutedBlock
+	// hasWaitingWrites means that the last call of TakeBlock has left writes.
+	hasWaitingWrites bool
 	// firstHeld is the first entry that the last block has omitted, or nil.
 	firstHeld *entry
 	// split, unless nil, is a queued entry of which blocks have taken the first splitBytes.
@@ -187,7 +190,7 @@ func (q *Queue) ReportCertificate(now time.Time) {
 	defer q.mutex.Unlock()
 	gap := now.Sub(q.lastCertificate)
 	if gap >= minStall && !q.lastCertificate.IsZero() {
-		q.stallCredit, q.stallEnd = min(max(gap, q.getStallCredit(now)), maxStall), now
+		q.stallCredit, q.creditTime = min(max(gap, q.getStallCredit(now)), maxStall), now
 	}
 	if gap > 0 {
 		q.lastCertificate = now
@@ -195,7 +198,17 @@ func (q *Queue) ReportCertificate(now time.Time) {
 }
 
 func (q *Queue) getStallCredit(now time.Time) time.Duration {
-	return max(q.stallCredit-now.Sub(q.stallEnd)/stallDecayDivisor, 0)
+	decay := max(now.Sub(q.creditTime), 0)
+	if q.hasWaitingWrites {
+		decay /= stallDecayDivisor
+	}
+	return max(q.stallCredit-decay, 0)
+}
+
+// updateStallCredit follows each call of TakeBlock.
+func (q *Queue) updateStallCredit(now time.Time) {
+	q.stallCredit, q.creditTime = q.getStallCredit(now), now
+	q.hasWaitingWrites = len(q.byHash) > 0
 }
 
 // Add queues the writes of a request, which it retains, and refuses those for which it has no memory.
@@ -364,11 +377,12 @@ func (q *Queue) reorderAccounts(deferred []entry) {
 // TakeBlock removes and returns the writes of the next block, and refuses those that have waited too long.
 // The writes exceed limit by at most one write, and never exceed maxBytes.
 func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch Batch, refusals []Refusal) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	defer q.updateStallCredit(now)
 	if limit.Bytes <= 0 || limit.Work <= 0 {
 		return Batch{}, nil
 	}
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	if now.Sub(q.proposedSince) >= duplicatePeriod {
 		clear(q.proposed[1])
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now

@@ -218,6 +218,24 @@ func TestQueueAbsorbsTheBacklogOfAStallOnlyBelowTheCapacity(t *testing.T) {
 	}
 }
 
+// A replica counts its own downtime as a stall.
+func TestStallWithoutABacklogDelaysNoLaterRefusal(t *testing.T) {
+	const capacity = 20
+	d := newQueueDriver()
+	d.takeAfter(0, capacity)
+	d.takeAfter(time.Hour, capacity)
+	for number := range maxStall / testInterval {
+		d.addRequest(fmt.Sprint("light", number))
+		d.takeAfter(testInterval, capacity)
+	}
+	d.addRequest(listNames("", 100*capacity)...)
+	for start := d.now; len(d.lastRefusals) == 0; d.takeAfter(testInterval, capacity) {
+		if wait := d.now.Sub(start); wait > burstWait {
+			t.Fatalf("no write was refused after %v, expected a refusal after %v", wait, burstWait)
+		}
+	}
+}
+
 func TestWithoutARefusalOnlyADominantAccountWaitsForTheOthers(t *testing.T) {
 	d, busy, others := newQueueDriver(), listNames("busy/", 100), listNames("", 400)
 	d.addRequest(slices.Concat(busy, others)...)

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -15,6 +16,8 @@ const (
 	// A report rounds its cost up to one of levelsPerDoubling levels for each power of 2, from minCost to about 17 s.
 	levelsPerDoubling, levelCount = 16, 40 * 16
 	minCost                       = 1.0 / 64
+	// A cost floor above that level is rounded to one of marginCount steps of levelsPerMargin levels.
+	levelsPerMargin, marginCount = levelsPerDoubling / 2, 40
 	// lifetimeIntervals is the number of report intervals after which a silent voter no longer counts as live.
 	lifetimeIntervals = 10
 
@@ -44,10 +47,11 @@ const (
 type Report struct {
 	level    int
 	progress progress
+	// margin is the distance from level up to the cost floor, or 0.
+	margin int
 }
 
-// NewReport returns the report of a voter whose newest executed block is lag older than the newest certified one.
-func NewReport(cost Cost, lag time.Duration) Report {
+func newReport(cost Cost, lag time.Duration) Report {
 	report := Report{level: int(min(math.Ceil(levelsPerDoubling*math.Log2(max(float64(cost)/minCost, 1))), levelCount-1))}
 	switch {
 	case lag > recoveringTime:
@@ -58,23 +62,45 @@ func NewReport(cost Cost, lag time.Duration) Report {
 	return report
 }
 
-func (r Report) getCost() Cost { return Cost(minCost * math.Exp2(float64(r.level)/levelsPerDoubling)) }
+func (r Report) withCostFloor(floor Cost) Report {
+	levelDistance := levelsPerDoubling * math.Log2(float64(max(floor/r.getCost(), 1)))
+	r.margin = int(min(math.Round(levelDistance/levelsPerMargin), marginCount-1))
+	return r
+}
+
+func getLevelCost(level int) Cost { return Cost(minCost * math.Exp2(float64(level)/levelsPerDoubling)) }
+
+func (r Report) getCost() Cost { return getLevelCost(r.level) }
+
+// getWindowCost returns the higher of the cost and the cost floor.
+func (r Report) getWindowCost() Cost { return getLevelCost(r.level + r.margin*levelsPerMargin) }
 
 // Histogram counts the voters that have sent each Report. Its size depends on how much they differ, not on their number.
 type Histogram map[Report]int
 
-// listReports returns the keys, fastest first.
-func (h Histogram) listReports() []Report {
-	return slices.SortedFunc(maps.Keys(h), func(a, b Report) int { return a.getCode() - b.getCode() })
+// listReports returns the keys, in ascending order of getCost.
+func (h Histogram) listReports(getCost func(Report) Cost) []Report {
+	return slices.SortedFunc(maps.Keys(h), func(a, b Report) int { return cmp.Or(cmp.Compare(getCost(a), getCost(b)), a.getCode()-b.getCode()) })
+}
+
+// getQuorumCost returns getCost of the slowest voter in the fastest quorum, or of the slowest voter if h has no quorum.
+func (h Histogram) getQuorumCost(quorum int, getCost func(Report) Cost) Cost {
+	cost := initialCost
+	for _, report := range h.listReports(getCost) {
+		if quorum > 0 {
+			cost, quorum = getCost(report), quorum-h[report]
+		}
+	}
+	return cost
 }
 
 const progressCount = int(recovering) + 1
 
-func (r Report) getCode() int { return r.level*progressCount + int(r.progress) }
+func (r Report) getCode() int { return (r.margin*levelCount+r.level)*progressCount + int(r.progress) }
 
-// Append appends two uvarints for each report: its level and progress, and its count.
+// Append appends two uvarints for each report: its margin, level and progress, and its count.
 func (h Histogram) Append(destination []byte) []byte {
-	for _, report := range h.listReports() {
+	for _, report := range h.listReports(Report.getCost) {
 		destination = binary.AppendUvarint(binary.AppendUvarint(destination, uint64(report.getCode())), uint64(h[report]))
 	}
 	return destination
@@ -84,9 +110,9 @@ func (h Histogram) Append(destination []byte) []byte {
 func ReadHistogram(reader *codec.Reader, maxVoterCount int) Histogram {
 	histogram := Histogram{}
 	for reader.Remaining() > 0 && reader.Err() == nil {
-		code := reader.ReadCount("report", levelCount*progressCount-1)
+		code := reader.ReadCount("report", marginCount*levelCount*progressCount-1)
 		if count := min(reader.ReadCount("number of voters", math.MaxUint16), maxVoterCount); count > 0 {
-			histogram[Report{code / progressCount, progress(code % progressCount)}] += count
+			histogram[Report{code / progressCount % levelCount, progress(code % progressCount), code / progressCount / levelCount}] += count
 			maxVoterCount -= count
 		}
 	}
@@ -95,7 +121,7 @@ func ReadHistogram(reader *codec.Reader, maxVoterCount int) Histogram {
 
 // Pace is what the leader concludes from the reports.
 type Pace struct {
-	// QuorumCost is that of the slowest voter that a certificate needs. It sizes the window.
+	// QuorumCost is that of the slowest voter that a certificate needs, and at least its cost floor. It sizes the window.
 	QuorumCost Cost
 	// MinCost, unless 0, limits the rate: each unit that is proposed delays the next block by this time.
 	MinCost Cost
@@ -107,22 +133,18 @@ type Pace struct {
 // slower than the quorum, because a cold cache is no reason to refuse writes. One that is over maxSlowdown times slower,
 // or stuck, would lag in any case and is ignored. So whatever a minority reports, MinCost is at most maxSlowdown times QuorumCost.
 func (h Histogram) GetPace(quorum int) Pace {
-	pace, liveCount := Pace{QuorumCost: initialCost}, 0
-	reports := h.listReports()
-	for _, report := range reports {
-		if liveCount < quorum {
-			pace.QuorumCost = report.getCost()
-		}
-		liveCount += h[report]
-	}
+	pace := Pace{QuorumCost: h.getQuorumCost(quorum, Report.getWindowCost)}
+	// A rate follows what the blocks really take, so it ignores the cost floors.
+	quorumCost, liveCount := h.getQuorumCost(quorum, Report.getCost), 0
 	var laggingCosts []Cost
-	maxCost := maxSlowdown * pace.QuorumCost
-	for _, report := range reports {
+	maxCost := maxSlowdown * quorumCost
+	for report, count := range h {
+		liveCount += count
 		if cost := report.getCost(); report.progress != current && cost <= maxCost {
 			if report.progress == recovering {
-				cost = min(cost, pace.QuorumCost)
+				cost = min(cost, quorumCost)
 			}
-			laggingCosts = append(laggingCosts, slices.Repeat([]Cost{cost}, h[report])...)
+			laggingCosts = append(laggingCosts, slices.Repeat([]Cost{cost}, count)...)
 		}
 	}
 	if index := len(laggingCosts) - 1 - liveCount/ignoredVoterDivisor; index >= 0 {

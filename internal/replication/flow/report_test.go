@@ -12,7 +12,7 @@ import (
 
 func TestPaceFollowsTheQuorumAndLaggingVoters(t *testing.T) {
 	const lag, outage = time.Second, time.Minute
-	normal, slower, stuck := NewReport(testCost, 0), NewReport(1.2*testCost, lag), NewReport(1000*testCost, lag)
+	normal, slower, stuck := newReport(testCost, 0), newReport(1.2*testCost, lag), newReport(1000*testCost, lag)
 	for name, test := range map[string]struct {
 		histogram Histogram
 		quorum    int
@@ -20,13 +20,14 @@ func TestPaceFollowsTheQuorumAndLaggingVoters(t *testing.T) {
 	}{
 		"no report":                  {Histogram{}, 3, Pace{QuorumCost: initialCost}},
 		"a dead voter":               {Histogram{normal: 3}, 3, Pace{QuorumCost: testCost}},
-		"a slower one that keeps up": {Histogram{normal: 3, NewReport(1.5*testCost, 0): 1}, 3, Pace{QuorumCost: testCost}},
+		"a slower one that keeps up": {Histogram{normal: 3, newReport(1.5*testCost, 0): 1}, 3, Pace{QuorumCost: testCost}},
 		"a slower one that lags":     {Histogram{normal: 3, slower: 1}, 3, Pace{testCost, 1.6 * testCost}},
-		"one at the bound":           {Histogram{normal: 3, NewReport(1.9*testCost, lag): 1}, 3, Pace{testCost, 2 * testCost}},
-		"a cold one that recovers":   {Histogram{normal: 3, NewReport(1.9*testCost, outage): 1}, 3, Pace{testCost, testCost / 0.75}},
+		"one at the bound":           {Histogram{normal: 3, newReport(1.9*testCost, lag): 1}, 3, Pace{testCost, 2 * testCost}},
+		"a cold one that recovers":   {Histogram{normal: 3, newReport(1.9*testCost, outage): 1}, 3, Pace{testCost, testCost / 0.75}},
 		"a stuck one":                {Histogram{normal: 3, stuck: 1}, 3, Pace{QuorumCost: testCost}},
-		"a slow one that is needed":  {Histogram{normal: 2, NewReport(9*testCost, 0): 1}, 3, Pace{QuorumCost: 9 * testCost}},
+		"a slow one that is needed":  {Histogram{normal: 2, newReport(9*testCost, 0): 1}, 3, Pace{QuorumCost: 9 * testCost}},
 		"a tenth of 1,000 lag":       {Histogram{normal: 900, slower: 100}, 501, Pace{QuorumCost: testCost}},
+		"unused allowances":          {Histogram{normal.withCostFloor(8 * testCost): 3, slower.withCostFloor(8 * testCost): 1}, 3, Pace{8 * testCost, 1.6 * testCost}},
 		"more of 1,000 lag":          {Histogram{normal: 899, slower: 101}, 501, Pace{testCost, 1.6 * testCost}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -38,12 +39,12 @@ func TestPaceFollowsTheQuorumAndLaggingVoters(t *testing.T) {
 }
 
 func TestNoReportOfAMinorityThrottlesWithoutBound(t *testing.T) {
-	random, honest := rand.New(rand.NewPCG(1, 1)), NewReport(testCost, 0)
+	random, honest := rand.New(rand.NewPCG(1, 1)), newReport(testCost, 0)
 	for range 10_000 {
 		quorum := 3 + random.IntN(30)
 		histogram := Histogram{honest: quorum}
 		for range random.IntN(quorum) {
-			histogram[Report{random.IntN(levelCount), progress(random.IntN(progressCount))}]++
+			histogram[Report{random.IntN(levelCount), progress(random.IntN(progressCount)), random.IntN(marginCount)}]++
 		}
 		if pace := histogram.GetPace(quorum); pace.QuorumCost != honest.getCost() || pace.MinCost > maxSlowdown*honest.getCost() {
 			t.Fatalf("the pace of %v is %+v, expected the honest cost, and at most %d times that", histogram, pace, maxSlowdown)
@@ -54,7 +55,7 @@ func TestNoReportOfAMinorityThrottlesWithoutBound(t *testing.T) {
 func TestHistogramOfAThousandVotersIsSmall(t *testing.T) {
 	random, histogram := rand.New(rand.NewPCG(1, 1)), Histogram{}
 	for range 1000 {
-		histogram[NewReport(testCost*Cost(math.Exp2(2*random.Float64())), drawDuration(random, 0, time.Second))]++
+		histogram[newReport(testCost*Cost(math.Exp2(2*random.Float64())), drawDuration(random, 0, time.Second))]++
 	}
 	encoded := histogram.Append(nil)
 	reader := codec.NewReader(encoded)
@@ -64,12 +65,12 @@ func TestHistogramOfAThousandVotersIsSmall(t *testing.T) {
 }
 
 func TestReadHistogramLimitsItsInput(t *testing.T) {
-	fast := NewReport(testCost, 0)
-	reader := codec.NewReader(Histogram{fast: 60_000, NewReport(math.MaxFloat32, time.Hour): 5}.Append(nil))
+	fast := newReport(testCost, 0)
+	reader := codec.NewReader(Histogram{fast: 60_000, newReport(math.MaxFloat32, time.Hour): 5}.Append(nil))
 	if decoded := ReadHistogram(&reader, 2); reader.Finish() != nil || !maps.Equal(decoded, Histogram{fast: 2}) {
 		t.Errorf("the histogram is %v with the error %v, expected 2 voters", decoded, reader.Err())
 	}
-	for _, malformed := range [][]byte{{1}, Histogram{{level: levelCount}: 1}.Append(nil)} {
+	for _, malformed := range [][]byte{{1}, Histogram{{margin: marginCount}: 1}.Append(nil)} {
 		reader = codec.NewReader(malformed)
 		if ReadHistogram(&reader, 2); reader.Err() == nil {
 			t.Errorf("%x has no error, expected one", malformed)
@@ -79,7 +80,7 @@ func TestReadHistogramLimitsItsInput(t *testing.T) {
 
 func TestCollectorSumsTheRecentHistogramsOfOneTree(t *testing.T) {
 	var collector Collector
-	report := NewReport(testCost, 0)
+	report := newReport(testCost, 0)
 	collector.Add(toTime(0), 1, 0, Histogram{report: 1})
 	now := toTime((lifetimeIntervals + 1) * testInterval)
 	collector.Add(now, 2, 0, Histogram{report: 2})

@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 )
@@ -189,14 +188,8 @@ func (s scenario) check(t *testing.T) {
 	}
 }
 
-// slowsDownWithABacklog reports whether the capacity falls by over 300 times while a second of the load waits in the queue.
-// TestKnownIssueVotersThatSlowDownWithABacklogDelayACertificate has these scenarios.
-func (s scenario) slowsDownWithABacklog() bool {
-	return strings.HasSuffix(s.name, "during a burst") || strings.HasSuffix(s.name, "just after an overload")
-}
-
 func TestWindowScenarios(t *testing.T) {
-	for _, current := range slices.Concat(slices.DeleteFunc(listSlowdowns(), scenario.slowsDownWithABacklog), listOverloads(), listDelays(), listInterruptions()) {
+	for _, current := range slices.Concat(listSlowdowns(), listOverloads(), listDelays(), listInterruptions()) {
 		t.Run(current.name, current.check)
 	}
 }

@@ -36,6 +36,7 @@ const (
 // A committed block cannot be withdrawn, so the leader must know its time beforehand. The allowances bound the work, and
 // the reports give the speed. Neither depends on how long a certificate takes, so slow links, stalls and elections need no rule.
 // The newest Cost applies to all uncertified blocks, so a quorum that slows down closes the window with its next report.
+// A slowStart bounds what the quorum takes before that report.
 //
 // A step of jobs is work like any other. It follows the certificate of the last step after a pause as long as that took, so
 // jobs leave half of the time to writes and reads. Steps do not overlap, so one may take the room of several blocks.
@@ -56,6 +57,7 @@ type Window struct {
 	lastRead, lastCertified int64
 	// termStart is the timestamp of the first block that this replica has proposed in its term, or 0.
 	termStart int64
+	slowStart slowStart
 	// pacedUntil is when a voter at Pace.MinCost would finish the proposed blocks.
 	pacedUntil time.Time
 	// stepTimestamp identifies the uncertified block with a step, or is 0. stepProposal is when that was proposed.
@@ -121,18 +123,32 @@ func (w *Window) getRoomLocked(now time.Time) (blockLimit, spareWork work.Units)
 	if cost == 0 {
 		cost = initialCost
 	}
-	freeWork := cost.getWork(windowTime + w.interval)
-	blockLimit = max(freeWork/windowBlockCount, minBlockWork)
-	for _, block := range w.blocks {
-		freeWork -= block.work
-	}
+	windowWork, uncertifiedWork := cost.getWork(windowTime+w.interval), w.getUncertifiedWork()
+	freeWork := windowWork - uncertifiedWork
+	blockLimit = max(windowWork/windowBlockCount, minBlockWork)
+	minRoom := blockLimit * 5 / 8 // Waiting for this much room keeps the blocks large.
 	if len(w.blocks) > 0 {
-		if freeWork < blockLimit*3/4 {
-			return 0, 0 // Waiting for more room keeps the blocks large.
+		if freeWork < minRoom {
+			return 0, 0
 		}
 		blockLimit = min(blockLimit, freeWork)
 	}
+	// Once a block has waited for windowTime, the reports have closed the window if execution is the cause.
+	if len(w.blocks) == 0 || now.Sub(w.blocks[0].proposal) < windowTime {
+		limit := w.slowStart.getLimit(now, w.interval)
+		if limit-uncertifiedWork < min(minRoom, limit/windowBlockCount) {
+			return 0, 0
+		}
+		blockLimit = min(blockLimit, limit-uncertifiedWork)
+	}
 	return blockLimit, freeWork - blockLimit
+}
+
+func (w *Window) getUncertifiedWork() (total work.Units) {
+	for _, block := range w.blocks {
+		total += block.work
+	}
+	return total
 }
 
 // GetCertificateWait returns how long the oldest uncertified work has waited, or 0. That of an earlier term has waited longest.
@@ -187,6 +203,9 @@ func (w *Window) AddCertificate(now time.Time, timestamp int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.lastCertified = max(w.lastCertified, timestamp)
+	if len(w.blocks) > 0 && w.blocks[0].timestamp <= timestamp {
+		w.slowStart.addCertificate(now, w.interval, now.Sub(w.blocks[0].proposal), w.getUncertifiedWork())
+	}
 	w.blocks = slices.DeleteFunc(w.blocks, func(block uncertifiedBlock) bool { return block.timestamp <= timestamp })
 	if w.stepTimestamp != 0 && w.stepTimestamp <= timestamp {
 		w.stepTimestamp, w.nextStep = 0, now.Add(min(now.Sub(w.stepProposal), maxStepPause))

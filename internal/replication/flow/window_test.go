@@ -14,9 +14,9 @@ const (
 	testWindowWork work.Units = 800_000
 )
 
-// newOpenWindow returns the window of a leader whose first block, at timestamp 1, is certified.
+// newOpenWindow returns the window of a leader whose first block, at timestamp 1, is certified, and whose slow start has ended.
 func newOpenWindow(pace Pace) *Window {
-	window := &Window{}
+	window := &Window{slowStart: slowStart{float64(100 * testWindowWork), toTime(endTime)}}
 	window.SetPace(pace, testInterval)
 	window.AddProposal(toTime(0), 1, 0, false)
 	window.AddCertificate(toTime(0), 1)
@@ -43,7 +43,7 @@ func TestWindowClosesWithoutCertificates(t *testing.T) {
 
 func TestWindowHasRoomForOneBlockAtAnyCost(t *testing.T) {
 	for _, cost := range []Cost{0, math.MaxInt64} {
-		if limit := newOpenWindow(Pace{QuorumCost: NewReport(cost, 0).getCost()}).GetBlockLimit(toTime(0)); limit < minBlockWork {
+		if limit := newOpenWindow(Pace{QuorumCost: newReport(cost, 0).getCost()}).GetBlockLimit(toTime(0)); limit < minBlockWork {
 			t.Errorf("the limit at a cost of %v is %d, expected at least %d", cost, limit, minBlockWork)
 		}
 	}
@@ -131,7 +131,7 @@ func TestStepsDoNotShrinkForATimeThatIsIndependentOfTheirSize(t *testing.T) {
 		timer.StartBlock(now, allowance)
 		now = now.Add(fixedTime + unitCost.getTime(allowance))
 		timer.FinishBlock(now, allowance/2)
-		window.SetPace(Pace{QuorumCost: timer.GetCost(now)}, testInterval)
+		window.SetPace(Pace{QuorumCost: timer.getCost(now)}, testInterval)
 	}
 	if allowance < expectedAllowance {
 		t.Errorf("steps with a fixed time of %v get %d units, expected at least %d", fixedTime, allowance, expectedAllowance)

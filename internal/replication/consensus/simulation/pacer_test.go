@@ -7,29 +7,38 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/flow"
 )
 
-// Execution takes no simulated time, but each payload counts as 50 ms of it, as in a cluster at half its capacity.
-const (
-	unitCost         flow.Cost  = 1000
-	payloadAllowance work.Units = 50_000
-)
+// unitCost is the calibration of work.Units. Execution takes no simulated time, so the voters always report it.
+const unitCost flow.Cost = 1000
 
-// pacer implements consensus.Pacer with the window of a replica.
+// pacer implements consensus.Pacer with the window and the nonce pause of a replica.
 type pacer struct {
-	window   flow.Window
-	getTime  func() time.Time
-	payload  []byte
-	isLeader bool
+	window             flow.Window
+	noncePause         flow.NoncePause
+	certifiedTimestamp int64
+	getTime            func() time.Time
+	payload            []byte
+	isLeader           bool
 }
 
+// getAllowance counts a payload as writes of the social workload.
 func getAllowance(payload []byte) work.Units {
-	return payloadAllowance * work.Units(min(len(payload), 1))
+	const writeBytes, writeAllowance = 256, 100
+	return work.Units((len(payload) + writeBytes - 1) / writeBytes * writeAllowance)
 }
 
+// wrapBuildPayload omits the whole payload in a nonce pause, because each payload has a nonce.
 func (p *pacer) wrapBuildPayload(build func(int) []byte) func(int) []byte {
 	return func(targetBytes int) []byte {
-		p.payload = build(targetBytes)
+		if p.payload = nil; p.noncePause.MayProposeNonces(p.getTime(), p.certifiedTimestamp) {
+			p.payload = build(targetBytes)
+		}
 		return p.payload
 	}
+}
+
+func (p *pacer) addCertificate(timestamp int64) {
+	p.certifiedTimestamp = timestamp
+	p.window.AddCertificate(p.getTime(), timestamp)
 }
 
 func (p *pacer) setStatus(isLeader bool, blockInterval time.Duration) {
@@ -47,5 +56,8 @@ func (p *pacer) GetCertificateWait() time.Duration { return p.window.GetCertific
 func (p *pacer) HasBacklog() bool { return false }
 
 func (p *pacer) AddProposal(timestamp int64) {
+	if p.payload == nil {
+		p.noncePause.Restart(p.getTime())
+	}
 	p.window.AddProposal(p.getTime(), timestamp, getAllowance(p.payload), false)
 }

@@ -82,7 +82,7 @@ func measureLoadedPartition(t *testing.T, seed uint64) serviceTimes {
 // In these seeds, the new leader's link was busy with copies of blocks for so long that no certificate formed for about 3 s.
 func TestLoadedPartitionKeepsTheTimeLimits(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{12, 20, 28} {
+	for _, seed := range []uint64{6, 12, 20, 28, 40} {
 		if times := measureLoadedPartition(t, seed); times.gap > failoverLimit || times.firstRead > readLimit {
 			t.Errorf("seed %d: %v, expected at most %v and %v", seed, times, failoverLimit, readLimit)
 		}

@@ -366,7 +366,7 @@ func (p *process) flushCertifier() {
 		}
 	}
 	if verified := output.QuorumCertificate; verified != nil {
-		p.pacer.window.AddCertificate(p.getMonotonicTime(), verified.Header.Timestamp)
+		p.pacer.addCertificate(verified.Header.Timestamp)
 	}
 	p.certifierDeadline = output.Deadline
 }

@@ -135,6 +135,24 @@ func TestVotesAvoidASilentRelay(t *testing.T) {
 	}
 }
 
+// The known issues below had these seeds in 57db603.
+func TestFormerlySlowestSeedsKeepTheTimeLimits(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name  string
+		limit time.Duration
+		seeds []uint64
+	}{
+		{"bare_quorum_after_slow_links", failoverLimit, []uint64{683, 560, 923, 23}},
+		{"busy_minority", readLimit, []uint64{199, 181, 545}},
+		{"slow_leader", readLimit, []uint64{1089, 1254, 2867}},
+	} {
+		if duration := measureSlowestSeed(t, test.name, test.seeds...); duration > test.limit {
+			t.Errorf("%s: a seed took %v, expected at most %v", test.name, duration, test.limit)
+		}
+	}
+}
+
 // These seeds are the slowest of the first 1,000. See journal/bugs/silent-relay-kept-its-routes.md.
 func TestKnownIssueFailoverToABareQuorumCanExceedTheLimit(t *testing.T) {
 	if duration := measureSlowestSeed(t, "bare_quorum_after_slow_links", 209, 44, 911); duration <= failoverLimit {
