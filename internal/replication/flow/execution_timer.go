@@ -81,10 +81,13 @@ func (t *ExecutionTimer) FinishBlock(now time.Time, usedWork work.Units) {
 	defer t.mutex.Unlock()
 	blockTime := float64(now.Sub(t.start))
 	allowance := float64(blockWork + t.allowances[0])
+	countedWork := min(allowance, float64(blockWork+maxAllowanceFactor*usedWork))
 	t.totalTime = t.totalTime*historyWeight + blockTime
 	t.totalAllowance = t.totalAllowance*historyWeight + allowance
-	t.totalWork = t.totalWork*historyWeight + min(allowance, float64(blockWork+maxAllowanceFactor*usedWork))
+	t.totalWork = t.totalWork*historyWeight + countedWork
 	maxFloor := cmp.Or(t.costFloor, initialCost) * Cost(getGrowthFactor(now.Sub(t.lastEnd), floorDoublingTime))
+	// No wait for a core explains the time above windowTime.
+	maxFloor = max(maxFloor, Cost((blockTime-float64(windowTime))/countedWork))
 	t.lastCost, t.costFloor, t.lastEnd = Cost(blockTime/allowance), min(Cost(t.totalTime/t.totalWork), maxFloor), now
 	t.allowances = t.allowances[1:]
 	t.start = now
