@@ -58,6 +58,7 @@ type pipeline struct {
 	chain      *checkpoint.Chain
 	changes    []membership.Change
 	replay     replayMeter
+	deferrals  flow.Deferrals
 }
 
 // runPipeline runs until ctx ends or an error occurs. renewLog, unless nil, keeps the log at the
@@ -211,8 +212,9 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	r.allowances.addBlock(block.content, effects)
 	r.metrics.deferredWrites.Add(float64(len(effects.Deferred)))
 	r.deletions.addBlock(r.logger, block.Height, effects)
-	if len(effects.Deferred) > 0 && r.isLeader(r.leadership.Load().Status) {
-		r.queue.AddDeferred(time.Now(), flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances})
+	p.deferrals.AddBlock(time.Now(), block.content.Writes, flow.Batch{Writes: effects.Deferred, Allowances: effects.DeferredAllowances})
+	if status := r.leadership.Load().Status; r.isLeader(status) {
+		r.queue.AddDeferred(time.Now(), p.deferrals.TakeUnqueued(status.Term))
 	}
 	r.queue.ReportExecution(block.Timestamp)
 	if effects.Membership != nil {

@@ -23,6 +23,9 @@ type unexecutedBlock struct {
 	// accountHashes has an element for each write. Few blocks are searched, so the first search sorts it.
 	accountHashes []uint64
 	isSorted      bool
+	// isTermStart means that this stands for all blocks of earlier terms, and so for every account. Its timestamp is that of the first
+	// block of the term, and its takeTime that of the first with writes.
+	isTermStart bool
 }
 
 func (b *unexecutedBlock) hasAccount(accountHash uint64) bool {
@@ -31,7 +34,7 @@ func (b *unexecutedBlock) hasAccount(accountHash uint64) bool {
 		b.isSorted = true
 	}
 	_, isFound := slices.BinarySearch(b.accountHashes, accountHash)
-	return isFound
+	return isFound || b.isTermStart
 }
 
 // AddProposal gives the timestamp of the block with the last result of TakeBlock.
@@ -50,18 +53,21 @@ func (q *Queue) ReportExecution(timestamp int64) {
 	q.unexecuted = slices.DeleteFunc(q.unexecuted, func(block *unexecutedBlock) bool { return block.timestamp != 0 && block.timestamp <= timestamp })
 }
 
-// HasReleasedWrites reports whether a write that the last block omitted is no longer held. The next block should then follow at once,
-// because a series of such writes would otherwise take a block interval for each of its blocks.
+// HasReleasedWrites reports whether a write has been deferred since the last block, or one that it omitted is no longer held. The next
+// block should then follow at once, because such a write would otherwise take a block interval for each of its blocks.
 func (q *Queue) HasReleasedWrites() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.firstHeld != nil && !q.mayOvertake(q.firstHeld)
+	return q.hasNewDeferrals || q.firstHeld != nil && !q.mayOvertake(q.firstHeld)
 }
 
 // startBlock returns an empty block, and ends the holds of those above maxHold.
 func (q *Queue) startBlock(now time.Time) *unexecutedBlock {
+	if len(q.unexecuted) > 0 && q.unexecuted[0].takeTime.IsZero() {
+		q.unexecuted[0].takeTime = now
+	}
 	q.unexecuted = slices.DeleteFunc(q.unexecuted, func(block *unexecutedBlock) bool { return now.Sub(block.takeTime) >= maxHold })
-	q.firstHeld = nil
+	q.firstHeld, q.hasNewDeferrals = nil, false
 	return &unexecutedBlock{takeTime: now}
 }
 

@@ -2,7 +2,9 @@ package flow
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -42,14 +44,67 @@ func TestSupersedingWriteWaitsForTheExecutionOfItsAccountsBlocks(t *testing.T) {
 	d.addRequest(second, "a/3", other)
 	d.requireBlock(t, testInterval, 10, other)
 	d.AddProposal(2)
-	d.deferWrites("a/1")
 	wasReleased := d.HasReleasedWrites()
+	d.deferWrites("a/1")
 	d.ReportExecution(1)
 	isReleased := d.HasReleasedWrites()
 	d.requireBlock(t, testInterval, 10, "a/1", second, "a/3")
 	if wasReleased || !isReleased || d.HasReleasedWrites() {
 		t.Errorf("HasReleasedWrites is %t before the execution, %t after it and %t after the next block, expected true only after the execution", wasReleased, isReleased, d.HasReleasedWrites())
 	}
+}
+
+func TestDeferredWriteNeedsNoBlockInterval(t *testing.T) {
+	d := newQueueDriver()
+	d.deferWrites("a/1")
+	isReleased := d.HasReleasedWrites()
+	if d.requireBlock(t, 0, 10, "a/1"); !isReleased || d.HasReleasedWrites() {
+		t.Errorf("HasReleasedWrites is %t after the deferral and %t after the next block, expected true and false", isReleased, d.HasReleasedWrites())
+	}
+}
+
+// newSignedBatch ends each write with its name, in place of a signature.
+func newSignedBatch(names ...string) Batch {
+	batch := newBatch(encodeWrites(names...))
+	for index, data := range batch.Writes {
+		copy(data[len(data)-len(names[index]):], names[index])
+	}
+	return batch
+}
+
+func TestNewLeaderProposesADeferredWriteBeforeItsSuccessor(t *testing.T) {
+	for _, isForwardedAgain := range []bool{false, true} {
+		d, deferrals, deferred, second := newQueueDriver(), &Deferrals{}, newSignedBatch("a/1"), nameSuperseding("a/2")
+		deferrals.AddBlock(d.now, nil, newSignedBatch("b/1", "a/1"))
+		deferrals.AddBlock(d.now, newSignedBatch("b/1").Writes, Batch{})
+		d.Clear()
+		d.AddProposal(1)
+		d.addRequest(second)
+		if isForwardedAgain {
+			d.Add(d.now, Origin{}, deferred, KeyIndexes{})
+		}
+		d.requireBlock(t, testInterval, 10)
+		d.AddDeferred(d.now, deferrals.TakeUnqueued(2))
+		d.ReportExecution(1)
+		batch, _ := d.TakeBlock(d.now, limitWrites(10), math.MaxInt)
+		if expected := slices.Concat(deferred.Writes, encodeWrites(second)); !reflect.DeepEqual(batch.Writes, expected) {
+			t.Errorf("the block has %q, expected %q", batch.Writes, expected)
+		}
+		if sameTerm, nextTerm := deferrals.TakeUnqueued(2), deferrals.TakeUnqueued(3); len(sameTerm.Writes) != 0 || len(nextTerm.Writes) != 1 {
+			t.Errorf("%d writes remain for the same term and %d for the next, expected 0 and 1", len(sameTerm.Writes), len(nextTerm.Writes))
+		}
+		if deferrals.AddBlock(d.now.Add(callTimeout), nil, Batch{}); len(deferrals.writes) > 0 {
+			t.Errorf("%d writes remain after their calls have timed out, expected none", len(deferrals.writes))
+		}
+	}
+}
+
+func TestDeferredWriteOutlastsTheRefusalsOfAnOverload(t *testing.T) {
+	d, second := newQueueDriver(), nameSuperseding("a/2")
+	d.deferWrites("a/1")
+	d.waitWithClosedWindow(2 * burstWait)
+	d.addRequest(second)
+	d.requireBlock(t, testInterval, 10, "a/1", second)
 }
 
 func TestHoldEndsWithoutARefusalIfTheLeaderExecutesNothing(t *testing.T) {

@@ -106,7 +106,7 @@ type BlockLimit struct {
 //   - A deferral lets no write overtake one that it supersedes, unless the execution of a block takes the leader over maxHold.
 //   - An account with a backlog gets only the capacity that the others leave, in equal shares of work with
 //     other backlogs. Its refusals shorten no other account's wait.
-//   - An account's write is queued only if that leaves as many bytes free as the account had queued before.
+//   - An account's forwarded write is queued only if that leaves as many bytes free as the account had queued before.
 //
 // It is safe for concurrent use.
 type Queue struct {
@@ -135,6 +135,8 @@ type termState struct {
 	unexecuted []*unexecutedBlock
 	// hasWaitingWrites means that the last call of TakeBlock has left writes.
 	hasWaitingWrites bool
+	// hasNewDeferrals means that AddDeferred has queued a write since the last block.
+	hasNewDeferrals bool
 	// firstHeld is the first entry that the last block has omitted, or nil.
 	firstHeld *entry
 	// split, unless nil, is a queued entry of which blocks have taken the first splitBytes.
@@ -171,16 +173,19 @@ type request struct {
 
 // NewQueue returns a Queue that takes at most about maxBytes of memory.
 func NewQueue(maxBytes int) *Queue {
-	q := &Queue{maxBytes: maxBytes, seed: maphash.MakeSeed()}
-	q.Clear()
-	return q
+	return &Queue{maxBytes: maxBytes, seed: maphash.MakeSeed(), termState: newTermState()}
 }
 
-// Clear discards the writes of a term that has ended.
+func newTermState() termState {
+	return termState{byHash: map[uint64]*entry{}, accounts: map[uint64]accountState{}, proposed: [2]map[uint64]int64{{}, {}}}
+}
+
+// Clear discards the writes of a term that has ended. Superseding writes then wait until the first block of the next has executed.
 func (q *Queue) Clear() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.termState = termState{byHash: map[uint64]*entry{}, accounts: map[uint64]accountState{}, proposed: [2]map[uint64]int64{{}, {}}}
+	q.termState = newTermState()
+	q.unexecuted = []*unexecutedBlock{{isTermStart: true}}
 }
 
 // ReportCertificate gives the time of a certificate, also on a follower, which may lead after a stall.
@@ -217,9 +222,11 @@ func (q *Queue) Add(now time.Time, origin Origin, batch Batch, keyIndexes KeyInd
 }
 
 // AddDeferred queues the writes that their block has deferred, with their new allowances, ahead of the others of their accounts.
-// No refusal names them, so the retry of a client replaces one that is dropped.
+// They may wait for maxStall, because a later write that supersedes a dropped one would get it rejected. No refusal names them.
 func (q *Queue) AddDeferred(now time.Time, batch Batch) {
-	q.addRequest(&request{arrival: now, isDeferred: true}, batch, KeyIndexes{})
+	if len(batch.Writes) > 0 {
+		q.addRequest(&request{arrival: now, isDeferred: true}, batch, KeyIndexes{})
+	}
 }
 
 func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (refusals []Refusal) {
@@ -247,16 +254,17 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 			added.arrivalNumber = max(q.proposed[0][added.hash], q.proposed[1][added.hash])
 			delete(q.proposed[0], added.hash)
 			delete(q.proposed[1], added.hash)
+			if forwarded := q.byHash[added.hash]; forwarded != nil && !forwarded.request.isDeferred {
+				q.remove(forwarded, false) // After a change of leader, the write has also been forwarded again.
+				added.duplicate = forwarded
+			}
 		}
 		account := q.accounts[added.accountHash]
 		switch first := q.byHash[added.hash]; {
 		case q.isProposed(added.hash):
 		case first != nil:
 			added.data, added.duplicate, first.duplicate = nil, first.duplicate, added
-			if from.isDeferred {
-				q.raiseAllowance(first, added.allowance) // After a change of leader, the write has also been forwarded again.
-			}
-		case account.byteCount+len(added.data) > q.maxBytes-q.byteCount-len(q.byHash)*entryOverheadBytes:
+		case !from.isDeferred && account.byteCount+len(added.data) > q.maxBytes-q.byteCount-len(q.byHash)*entryOverheadBytes:
 			refusals = append(refusals, Refusal{from.origin, index, account.allowance > backlogWork})
 		default:
 			account.byteCount, q.byteCount = account.byteCount+len(added.data), q.byteCount+len(added.data)
@@ -287,8 +295,9 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 		}
 		heap.Push(&q.byPriority, added)
 	}
-	if from.isDeferred && len(entries) > 0 {
+	if from.isDeferred {
 		q.reorderAccounts(entries)
+		q.hasNewDeferrals = true
 	}
 	q.needsPriorityOrder = q.needsPriorityOrder || from.isDeferred || len(keyIndexes.Recovery) > 0
 	return refusals
@@ -316,14 +325,6 @@ func (q *Queue) advancePredecessors(added *entry) {
 		earlier.rank = added.rank
 		heap.Fix(&q.byPriority, earlier.heapIndex)
 	}
-}
-
-func (q *Queue) raiseAllowance(queued *entry, allowance work.Units) {
-	increase, account := max(allowance-queued.allowance, 0), q.accounts[queued.accountHash]
-	queued.allowance += increase
-	account.allowance += increase
-	q.allowance += increase
-	q.accounts[queued.accountHash] = account
 }
 
 func (q *Queue) isProposed(hash uint64) bool {
@@ -467,8 +468,8 @@ func (q *Queue) propose(batch *Batch, block *unexecutedBlock, taken *entry, data
 }
 
 // refuseOlder refuses the writes that have waited longer than maxWait. overloadWait spares a request that
-// is in a block in part, so that its client need not send it again, and the deferred and the held writes. A write that
-// is being split may take up to maxStall.
+// is in a block in part, so that its client need not send it again, and the held writes. A write that
+// is deferred or being split may take up to maxStall.
 func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Refusal) []Refusal {
 	var spared []*entry
 	oldCount := 0
@@ -478,10 +479,10 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 		}
 		oldCount++
 		isAccountOnly := queued.backlogOffset != 0
-		survivesOverload := queued.request.isDeferred || (queued.request.isStarted || queued.wasHeld) && !isAccountOnly
+		survivesOverload := (queued.request.isStarted || queued.wasHeld) && !isAccountOnly
 		switch {
 		case queued.isRemoved():
-		case queued == q.split && now.Sub(queued.request.arrival) <= maxStall, maxWait == overloadWait && survivesOverload:
+		case (queued == q.split || queued.request.isDeferred) && now.Sub(queued.request.arrival) <= maxStall, maxWait == overloadWait && survivesOverload:
 			spared = append(spared, queued)
 		default:
 			for waiting := queued; waiting != nil; waiting = waiting.duplicate {
