@@ -79,6 +79,11 @@ func (e *execution) checkWriteRules(d *document, kind write.Kind, values []schem
 		stored, value := c.ReadValue(field, d.key, d.current.body), values[field.Number]
 		return !bytes.Equal(stored, value) || (stored == nil) != (value == nil)
 	}
+	for _, field := range c.ImmutableFields {
+		if kind != write.Import && d.current.body != nil && hasChanged(field) {
+			return rejectf(write.ImmutableRuleFailed, "field %q of %q is immutable", field.Name, c.Name)
+		}
+	}
 	for _, pattern := range c.Patterns {
 		if value := values[pattern.Field.Number]; hasChanged(pattern.Field) {
 			if err := e.checkPattern(pattern, value); e.err != nil {

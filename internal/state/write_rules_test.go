@@ -116,6 +116,38 @@ func TestPatternAppliesToChangedValuesFromItsSchemaChange(t *testing.T) {
 	f.checkRoot()
 }
 
+const immutableRules = `, "rules": [{"field": "text", "immutable": true}, {"field": "parent", "immutable": true}]`
+
+func TestImmutableFieldKeepsItsValueOrAbsenceFromItsSchemaChange(t *testing.T) {
+	t.Parallel()
+	f := newRulesFixture(t, "", state.Options{})
+	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "root", "text": "first"}))
+	f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(rulesSchemaFormat, immutableRules)))
+	f.restartMachine(state.Options{})
+	for _, changes := range []fields{{"text": "second"}, {"text": ""}, {"text": nil}, {"text": "first", "parent": ""}} {
+		changes["id"], changes["owner"] = "root", "ann"
+		for _, account := range []string{"ann", "admin"} {
+			f.expectStatus(write.ImmutableRuleFailed, account, f.newUpdate("posts", changes))
+			f.expectStatus(write.ImmutableRuleFailed, account, f.newPut("posts", changes))
+		}
+	}
+	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "root", "tags": []string{"a"}}), f.newPut("posts", fields{"id": "root", "owner": "ann", "text": "first"}))
+	f.expectStatus(write.ImmutableRuleFailed, "ann", f.newReply("a", "ann", "root"), f.newUpdate("posts", fields{"id": "a", "parent": "a"}))
+	f.expectStatus(write.Applied, "admin", asImport(f.newPut("posts", fields{"id": "root", "owner": "ann", "text": "corrected"})))
+	f.expectStatus(write.Applied, "ann", newKeyOperation(write.Delete, "posts", "root"))
+	f.checkRoot()
+}
+
+func TestEarlierRulesRejectImmutableFields(t *testing.T) {
+	t.Parallel()
+	for _, rules := range []string{immutableRules, `, "rules": [{"field": "text", "pattern": "a", "immutable": false}]`} {
+		f := newFixture(t, schematest.Parse(t, fmt.Sprintf(rulesSchemaFormat, "")), state.Options{})
+		f.rules = state.RulesVersion3
+		f.expectStatus(write.InvalidSchema, "admin", write.Operation{Kind: write.SetSchema, Body: fmt.Appendf(nil, rulesSchemaFormat, rules), CanRemovePrivateKeys: true})
+		f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(rulesSchemaFormat, replyRules)))
+	}
+}
+
 func TestRulesAreChargedAsWork(t *testing.T) {
 	t.Parallel()
 	const maxWorkBytes = 1 << 20

@@ -80,6 +80,8 @@ type Collection struct {
 	// Patterns and LookupRules are conditions on writes. Stored documents need not satisfy them.
 	Patterns    []*Pattern
 	LookupRules []*LookupRule
+	// ImmutableFields lists the fields that no put or update of a stored document may change.
+	ImmutableFields []*Field
 	// BlockTimeField, if not nil, gets the block's timestamp in a live write. It is in the body.
 	BlockTimeField *Field
 

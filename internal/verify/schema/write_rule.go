@@ -17,11 +17,13 @@ const (
 	MaxPathLength = 3
 )
 
-// RuleDefinition declares a condition on each put and update. It has either Field and Pattern, or Key and
-// one of Exists and Absent.
+// RuleDefinition declares a condition on each put and update. It has either Field and one of Pattern and
+// Immutable, or Key and one of Exists and Absent.
 type RuleDefinition struct {
 	Field   string `json:"field,omitempty"`
 	Pattern string `json:"pattern,omitempty"`
+	// Immutable means that Field keeps the value, or the absence, with which its document was created.
+	Immutable bool `json:"immutable,omitempty"`
 	// Exists and Absent name a collection, and Key has a path for each field of its primary key.
 	Exists string   `json:"exists,omitempty"`
 	Absent string   `json:"absent,omitempty"`
@@ -63,16 +65,20 @@ func (c compiler) compileRules(collection *Collection, definition *CollectionDef
 func (c compiler) compileRule(collection *Collection, definition *RuleDefinition) error {
 	targetName := cmp.Or(definition.Exists, definition.Absent)
 	switch {
-	case definition.Field != "" && definition.Pattern != "" && targetName == "" && definition.Key == nil:
+	case definition.Field != "" && (definition.Pattern != "") != definition.Immutable && targetName == "" && definition.Key == nil:
 		field, err := collection.FindField(definition.Field)
 		if err != nil {
 			return err
 		}
+		if definition.Immutable {
+			collection.ImmutableFields = append(collection.ImmutableFields, field)
+			return nil
+		}
 		pattern, err := newPattern(field, definition.Pattern)
 		collection.Patterns = append(collection.Patterns, pattern)
 		return err
-	case definition.Field+definition.Pattern != "" || (definition.Exists == "") == (definition.Absent == ""):
-		return errors.New(`expected "field" with "pattern", or "key" with one of "exists" and "absent"`)
+	case definition.Field+definition.Pattern != "" || definition.Immutable || (definition.Exists == "") == (definition.Absent == ""):
+		return errors.New(`expected "field" with "pattern" or "immutable", or "key" with one of "exists" and "absent"`)
 	}
 	target, err := c.FindCollection(targetName)
 	if err != nil {

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	pageSize, viewerCount, bodyTextBytes = 30, 21, 140
-	schemaJSON                           = `{"version": 1, "collections": [{"name": "posts", "primary_key": ["id"], "fields": [
+	pageSize, bodyTextBytes = 30, 140
+	schemaJSON              = `{"version": 1, "collections": [{"name": "posts", "primary_key": ["id"], "fields": [
 		{"name": "id", "type": "string", "max_bytes": 16}, {"name": "owner", "type": "string", "max_bytes": 16, "references": "posts"},
 		{"name": "created_at", "type": "timestamp", "block_time": true}, {"name": "text", "type": "string"}],
 		"indexes": [{"name": "by_owner", "fields": ["owner", "created_at"], "activity_sets": true}]%s}]}`
@@ -35,9 +35,10 @@ const (
 )
 
 var (
-	userCount = flag.Int("users", 1_000_000, "number of users")
-	postCount = flag.Int("posts", 2_160_000, "number of posts")
-	postRate  = flag.Int("rate", 100, "posts a second")
+	userCount   = flag.Int("users", 1_000_000, "number of users")
+	postCount   = flag.Int("posts", 2_160_000, "number of posts")
+	viewerCount = flag.Int("viewers", 21, "number of follow lists for each row")
+	postRate    = flag.Int("rate", 100, "posts a second")
 	// bucketBits lists the spans of the buckets of the indexes by time bucket: 34 s and 9 minutes.
 	bucketBits = []int{25, 29}
 )
@@ -206,7 +207,7 @@ func main() {
 	for _, isSkewed := range []bool{true, false} {
 		for _, followCount := range []int{50, 500, 2000} {
 			sizes, worstRatio := make([][]int, 6), 0.0
-			for range viewerCount {
+			for range *viewerCount {
 				var authors []string
 				for len(authors) < followCount {
 					if author := drawUser(random, isSkewed); !slices.Contains(authors, author) {
@@ -228,7 +229,7 @@ func main() {
 			fmt.Printf("| %d; %d | %d, skewed %v |", *userCount, *postRate, followCount, isSkewed)
 			for _, list := range sizes {
 				slices.Sort(list)
-				fmt.Printf(" %.1f |", float64(list[viewerCount/2])/1000)
+				fmt.Printf(" %.1f |", float64(list[*viewerCount/2])/1000)
 			}
 			fmt.Printf(" %.2f |\n", worstRatio)
 		}

@@ -43,6 +43,7 @@ const STATUS_NAMES = [
   "exists_rule_failed",
   "absent_rule_failed",
   "owner_scan_running",
+  "immutable_rule_failed",
 ];
 
 /** How a later write names one that it supersedes. */
