@@ -53,6 +53,13 @@ func Upsert(collection string, changes any) Operation {
 	return newDocumentOperation(write.Update, collection, changes)
 }
 
+// Increment adds each int field of addends to that of the document with the primary key fields in addends, or to 0 if the
+// field is absent. It needs no read, so concurrent increments do not conflict. Like Upsert, it creates a missing document.
+// If a sum is outside its field's min and max, the write fails as "out_of_range".
+func Increment(collection string, addends any) Operation {
+	return newDocumentOperation(write.Increment, collection, addends)
+}
+
 // Delete removes the document with the primary key fields in key, if it exists.
 func Delete(collection string, key any) Operation {
 	return newDocumentOperation(write.Delete, collection, key)
@@ -209,6 +216,8 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 		document, removed, err = collection.EncodePartial(fields)
 		// current may be outdated. Replicas reject the removal of a placeholder whose name has been declared again.
 		removed = append(removed, placeholders...)
+	case write.Increment:
+		document, err = collection.EncodeAddends(fields)
 	default:
 		document.Key, err = collection.EncodeKey(fields)
 	}

@@ -35,20 +35,42 @@ func (r *writeRecord) getID() WriteID {
 // a session supersede another one needlessly, which its caller is told.
 func hashTargets(operations []write.Operation) []uint64 {
 	targets := make([]uint64, 0, len(operations))
-	var buffer [256]byte
-	for _, operation := range operations {
-		if operation.Kind == write.Check {
-			continue
+	for index := range operations {
+		if operation := &operations[index]; operation.Kind != write.Check {
+			targets = append(targets, hashTarget(operation, operation.Kind == write.Increment))
 		}
-		name := append(append(append(buffer[:0], operation.Collection...), 0), operation.Key...)
-		if operation.Account != nil {
-			name = append(name, operation.Account.Owner...)
-		}
-		hash := sha256.Sum256(name)
-		targets = append(targets, binary.BigEndian.Uint64(hash[:]))
 	}
 	slices.Sort(targets)
 	return slices.Compact(targets)
+}
+
+// hashConflicts returns the targets of the writes that operations must follow. Increments commute, so one follows no other.
+func hashConflicts(operations []write.Operation) (targets []uint64) {
+	for index := range operations {
+		operation := &operations[index]
+		if operation.Kind == write.Check {
+			continue
+		}
+		if targets = append(targets, hashTarget(operation, false)); operation.Kind != write.Increment && operation.Kind.IsDocumentOperation() {
+			targets = append(targets, hashTarget(operation, true))
+		}
+	}
+	slices.Sort(targets)
+	return slices.Compact(targets)
+}
+
+// hashTarget identifies the increments of the document of operation, or else its other changes.
+func hashTarget(operation *write.Operation, isIncrement bool) uint64 {
+	var buffer [256]byte
+	name := append(append(append(buffer[:0], operation.Collection...), 0), operation.Key...)
+	if operation.Account != nil {
+		name = append(name, operation.Account.Owner...)
+	}
+	if isIncrement {
+		name = append(name, '+') // No primary key is a prefix of another.
+	}
+	hash := sha256.Sum256(name)
+	return binary.BigEndian.Uint64(hash[:])
 }
 
 // unresolvedWrites is a set of records, indexed by target. The zero value is empty.
@@ -111,12 +133,14 @@ func (u *unresolvedWrites) removeExpired(timestamp int64) {
 	u.sweepCount = 2 * len(u.byID)
 }
 
-// findPredecessors returns the references that a new write of account to targets must supersede.
+// findPredecessors returns the references that a new write of account with operations must supersede.
 // If one cannot be superseded, it returns that record, whose outcome the new write must wait for.
-func (u *unresolvedWrites) findPredecessors(account string, targets []uint64, certifiedTimestamp int64) ([]write.Reference, *writeRecord) {
-	u.buildIndex()
+func (u *unresolvedWrites) findPredecessors(account string, operations []write.Operation, certifiedTimestamp int64) ([]write.Reference, *writeRecord) {
+	if u.buildIndex(); len(u.byID) == 0 {
+		return nil, nil
+	}
 	var references []write.Reference
-	for _, target := range targets {
+	for _, target := range hashConflicts(operations) {
 		for _, record := range u.byTarget[target] {
 			reference := record.getReference()
 			if record.Expiry <= certifiedTimestamp || slices.Contains(references, reference) {

@@ -158,7 +158,7 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 func (s *Session) signWrite(ctx context.Context, unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
 	s.signingMutex.Lock()
 	defer s.signingMutex.Unlock()
-	if blocker, err := s.setSupersedes(unsigned, targets); blocker != nil || err != nil {
+	if blocker, err := s.setSupersedes(unsigned); blocker != nil || err != nil {
 		return nil, blocker, err
 	}
 	signed, err := s.client.signWithKey(ctx, key, unsigned)
@@ -178,7 +178,7 @@ func (s *Session) signWrite(ctx context.Context, unsigned *write.Write, key *Key
 }
 
 // setSupersedes names the predecessors of unsigned in it, or returns the earlier write that it has to wait for.
-func (s *Session) setSupersedes(unsigned *write.Write, targets []uint64) (blocker *writeRecord, err error) {
+func (s *Session) setSupersedes(unsigned *write.Write) (blocker *writeRecord, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err := cmp.Or(s.syncSharedLocked(), s.client.trust.CheckConflict()); err != nil {
@@ -186,7 +186,7 @@ func (s *Session) setSupersedes(unsigned *write.Write, targets []uint64) (blocke
 	}
 	certifiedTimestamp := s.client.time.GetNewestTimestamp()
 	s.unresolved.removeExpired(certifiedTimestamp - write.ResultRetention.Microseconds())
-	unsigned.Supersedes, blocker = s.unresolved.findPredecessors(unsigned.Account, targets, certifiedTimestamp)
+	unsigned.Supersedes, blocker = s.unresolved.findPredecessors(unsigned.Account, unsigned.Operations, certifiedTimestamp)
 	return blocker, nil
 }
 

@@ -57,6 +57,7 @@ func newRootCommand() *cobra.Command {
 		newProfileCommand(),
 		newPutCommand(),
 		newUpdateCommand(),
+		newIncrementCommand(),
 		newQueryCommand(),
 		newResolveCommand(),
 		newRestoreCommand(),

@@ -129,6 +129,32 @@ func newUpdateCommand() *cobra.Command {
 	return command
 }
 
+func newIncrementCommand() *cobra.Command {
+	var write writeFlags
+	var ifPresent bool
+	command := &cobra.Command{
+		Use:   "increment --cluster FILE --key FILE COLLECTION FIELD=VALUE...",
+		Short: "Add to some int fields of a document",
+		Long: "Add to some int fields of a document, and create it if it does not exist. " + documentSyntax +
+			"\nThey are the primary key, and the integers to add, which may be negative.",
+		Example: "  proofjoin increment --cluster c/cluster.json --key admin.key views post=p1 total=1",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return write.runWrite(command, func(session *proofjoin.Session) (proofjoin.Operation, error) {
+				fields, err := parseFields(command, session, arguments[0], arguments[1:])
+				operation := proofjoin.Increment(arguments[0], fields)
+				if ifPresent {
+					operation = operation.IfPresent()
+				}
+				return operation, err
+			})
+		},
+	}
+	write.register(command)
+	command.Flags().BoolVar(&ifPresent, "if-present", false, "fail unless the document exists")
+	return command
+}
+
 func newDeleteCommand() *cobra.Command {
 	var write writeFlags
 	var ifPresent, isTakedown bool

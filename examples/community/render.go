@@ -33,6 +33,7 @@ func renderScreen(output io.Writer, name string, result *pj.Result) error {
 		fmt.Fprintf(output, "%q %q: %d followers, %d following, %d cents in tips, followed by you: %t\n",
 			user.Handle, user.Bio, user.FollowerCount, user.FollowingCount, user.TipCents, user.IsFollowed)
 	case "thread":
+		fmt.Fprintf(output, "%d views\n", result.Sibling("views").At(0).GetInt("total"))
 		renderPosts(output, "", result.Sibling("post"))
 		for reply := range result.Page().All() {
 			renderPost(output, "  ", reply)

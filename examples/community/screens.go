@@ -82,12 +82,13 @@ func buildProfile() pj.Query {
 	return joinAll(selectNewest(posts, pageSize)).Sibling("user", user).Build()
 }
 
-// buildThread has "post", its replies from the oldest on, and the three newest replies to each.
+// buildThread has "post", its views, its replies from the oldest on, and the three newest replies to each.
 func buildThread() pj.Query {
 	nested := selectNewest(pj.From("posts").Where("reply_to", pj.Equal, pj.Parent("id")), 3)
 	replies := pj.From("posts").Where("reply_to", pj.Equal, pj.Parameter("post")).OrderBy("created_at").Limit(pageSize)
 	return joinAll(excludeHidden(replies)).Join("replies", joinAll(excludeHidden(nested))).
 		Sibling("post", joinAll(pj.From("posts").Where("id", pj.Equal, pj.Parameter("post")))).
+		Sibling("views", pj.From("views").Where("post", pj.Equal, pj.Parameter("post"))).
 		Build()
 }
 

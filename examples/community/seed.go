@@ -41,6 +41,9 @@ func listSampleWrites() (operations []pj.Operation) {
 	}
 	put("tips", tip{ID: "t1", Owner: "u1", Recipient: "u2", Cents: 250})
 	put("tips", tip{ID: "t2", Owner: "u3", Recipient: "u2", Cents: 100})
+	for _, post := range []string{"p01", "p02", "p01"} {
+		operations = append(operations, pj.Increment("views", pj.Fields{"post": post, "total": 1}))
+	}
 	put("moderation", pj.Fields{"post": "p06", "reason": "spam"})
 	return operations
 }

@@ -3,7 +3,6 @@ package state_test
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
@@ -44,26 +43,6 @@ func TestActivitySetsEqualNaiveRebuildThroughBackfillAndWrites(t *testing.T) {
 			}
 			if current := f.loadCatalog(); f.countLeaves(activityTree) == 0 || len(current.EncodeActivityPart()) == 0 || !catalog.IsPublic(current.Public) {
 				t.Errorf("found %d sets and the public schema %s, expected sets that it does not declare", f.countLeaves(activityTree), current.Public.JSON)
-			}
-		})
-	}
-}
-
-func TestSchemaChangesUnderWritesKeepTheActivitySetsExact(t *testing.T) {
-	if testing.Short() {
-		t.Skip("too slow for short mode")
-	}
-	var hasBuilt atomic.Bool
-	t.Cleanup(func() {
-		if !hasBuilt.Load() {
-			t.Errorf("no history ran %s", catalog.BuildActivitySets)
-		}
-	})
-	for seed := range *seedCount / 12 {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			if runChangeHistory(t, seed, true)[string(catalog.BuildActivitySets)] {
-				hasBuilt.Store(true)
 			}
 		})
 	}

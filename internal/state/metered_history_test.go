@@ -66,7 +66,7 @@ func TestMeteredSchemaChangesHaveEqualWorkOnEachReplica(t *testing.T) {
 	for seed := range *seedCount / 20 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), hasActivitySets: seed%2 == 1}
+			g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 7)), hasVersion4Features: seed%2 == 1}
 			genesis, err := g.drawSchema()
 			if err != nil {
 				t.Fatal(err)

@@ -56,7 +56,7 @@ func (e *execution) applyDocumentOperation(author *author, operation *write.Oper
 		return rejectf(write.ConditionFailed, "the condition on a document of %q does not hold", c.Name)
 	}
 	switch operation.Kind {
-	case write.Put, write.Import, write.Update:
+	case write.Put, write.Import, write.Update, write.Increment:
 		return e.putDocument(author, d, operation, values)
 	case write.Delete:
 		e.deleteDocument(d)
@@ -130,9 +130,9 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 		return rejectf(write.InvalidDocument, "the document has a value for a dropped field of %q", c.Name)
 	}
 	var storedValues []schema.Value
-	if operation.Kind == write.Update {
+	if operation.Kind.IsPartial() {
 		storedValues = e.getValues(d, &d.current)
-		if rejected := e.mergeStoredValues(d, operation.Removed, values); rejected != nil {
+		if rejected := e.mergeStoredValues(d, operation, values); rejected != nil {
 			return rejected
 		}
 	}
@@ -146,7 +146,7 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 	if err := c.CheckChangedValues(values, storedValues); err != nil {
 		return &rejection{write.InvalidDocument, err}
 	}
-	if operation.Kind == write.Update {
+	if operation.Kind.IsPartial() {
 		// The arena would keep these bytes, which the write's size does not bound, after a rejection too.
 		body = c.AppendBody(nil, values)
 	} else if body == nil {

@@ -13,8 +13,8 @@ import (
 type schemaGenerator struct {
 	*rand.Rand
 	collectionCount int
-	// hasActivitySets adds the field blockTimeField, indexes with activity sets and imports. The recorded roots of earlier rules have none.
-	hasActivitySets bool
+	// hasVersion4Features adds the field blockTimeField, indexes with activity sets, imports and increments. The recorded roots of earlier rules have none.
+	hasVersion4Features bool
 }
 
 const blockTimeField = "created_at"
@@ -51,7 +51,7 @@ func (g *schemaGenerator) addCollection(definition *schema.Definition, _ *schema
 	})
 	c := &definition.Collections[len(definition.Collections)-1]
 	c.Fields = []schema.FieldDefinition{{Name: "id", Type: "string", MaxBytes: 4, References: drawElement(g.Rand, definition.Collections).Name}, {Name: "time", Type: "int"}}
-	if g.hasActivitySets {
+	if g.hasVersion4Features {
 		c.Fields = append(c.Fields, schema.FieldDefinition{Name: blockTimeField, Type: "timestamp", BlockTime: true})
 	}
 	for range 4 {
@@ -92,7 +92,7 @@ func (g *schemaGenerator) setIndex(_ *schema.Definition, c *schema.CollectionDef
 	case 1, 2:
 		index.Fields = append(index.Fields, "time")
 	}
-	if g.hasActivitySets && g.drawFlag() {
+	if g.hasVersion4Features && g.drawFlag() {
 		index.Fields, index.Unique, index.ActivitySets = append(index.Fields[:1+g.IntN(len(index.Fields))], blockTimeField), false, g.IntN(4) > 0
 	}
 	if g.IntN(8) == 0 {
@@ -107,7 +107,7 @@ func (g *schemaGenerator) setIndex(_ *schema.Definition, c *schema.CollectionDef
 func (g *schemaGenerator) toggleIndexOption(_ *schema.Definition, c *schema.CollectionDefinition) {
 	index := drawElement(g.Rand, c.Indexes)
 	options := []*bool{&index.Unique, &index.Unique, &index.Sparse, &index.Countable}
-	if g.hasActivitySets {
+	if g.hasVersion4Features {
 		options = append(options, &index.ActivitySets, &index.ActivitySets, &index.ActivitySets)
 	}
 	option := *drawElement(g.Rand, options)

@@ -49,8 +49,11 @@ func (h *changeHistory) drawDocumentWrite() drawnWrite {
 	}
 	c := *drawElement(g.Rand, slices.DeleteFunc(slices.Clone(s.Collections), func(c *schema.Collection) bool { return c.Name[0] == '$' }))
 	kind := *drawElement(g.Rand, []write.Kind{write.Put, write.Put, write.Put, write.Put, write.Update, write.Delete})
-	if g.hasActivitySets && kind == write.Put && g.drawFlag() {
+	if g.hasVersion4Features && kind == write.Put && g.drawFlag() {
 		kind = write.Import
+	}
+	if g.hasVersion4Features && kind == write.Update && g.drawFlag() {
+		return h.drawIncrement(c, s)
 	}
 	content := g.drawFields(c, kind == write.Update)
 	document, _, err := c.EncodePartial(content)
@@ -59,6 +62,23 @@ func (h *changeHistory) drawDocumentWrite() drawnWrite {
 	}
 	delete(content, blockTimeField) // TestRootEqualsNaiveRebuildAfterEachBlock models block times.
 	return drawnWrite{h.signWrite("admin", write.Operation{Kind: kind, Collection: c.Name, Key: document.Key, Body: document.Body}), c.Name, content, s.Hash == h.current.Public.Hash}
+}
+
+func (h *changeHistory) drawIncrement(c *schema.Collection, s *schema.Schema) drawnWrite {
+	content := h.generator.drawFields(c, true)
+	for name, value := range content {
+		if _, isInt := value.(int64); isInt {
+			content[name] = h.generator.Int64N(21) - 10
+		} else if name != "id" {
+			delete(content, name)
+		}
+	}
+	document, err := c.EncodeAddends(content)
+	if err != nil {
+		h.Fatal(err)
+	}
+	operation := write.Operation{Kind: write.Increment, Collection: c.Name, Key: document.Key, Body: document.Body}
+	return drawnWrite{h.signWrite("admin", operation), c.Name, content, s.Hash == h.current.Public.Hash}
 }
 
 // applyToModel takes the status of the write as given, unless a client with the current schema should never get it.
@@ -72,7 +92,12 @@ func (h *changeHistory) applyToModel(drawn drawnWrite, outcome state.Outcome) {
 	case status != write.Applied:
 	case kind == write.Delete:
 		delete(documents, id)
-	case kind == write.Update && documents[id] != nil:
+	case kind.IsPartial() && documents[id] != nil:
+		for name, value := range drawn.content {
+			if stored, isInt := documents[id][name].(int64); isInt && kind == write.Increment {
+				drawn.content[name], h.events[kind.String()] = stored+value.(int64), true
+			}
+		}
 		maps.Copy(documents[id], drawn.content)
 	default:
 		documents[id] = drawn.content
@@ -223,8 +248,8 @@ func (h *changeHistory) executeAndCheck(changeCount int) {
 	h.checkState()
 }
 
-func runChangeHistory(t *testing.T, seed int, hasActivitySets bool) (events map[string]bool) {
-	g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), hasActivitySets: hasActivitySets}
+func runChangeHistory(t *testing.T, seed int, hasVersion4Features bool) (events map[string]bool) {
+	g := &schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 1)), hasVersion4Features: hasVersion4Features}
 	genesis, err := g.drawSchema()
 	if err != nil {
 		t.Fatal(err)
@@ -271,21 +296,31 @@ func TestSchemaChangesUnderWritesKeepThePublicTreesExact(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
+	runChangeHistories(t, *seedCount/8, false,
+		catalog.BuildIndex, catalog.CheckUnique, catalog.BuildEmbedded, catalog.BuildPins, catalog.TrimEntries, catalog.EraseFields, catalog.ClearTree,
+		"violation", write.UniqueViolation, write.UnknownCollection, write.InvalidDocument)
+}
+
+func TestSchemaChangesUnderWritesKeepTheFeaturesOfVersion4Exact(t *testing.T) {
+	if testing.Short() {
+		t.Skip("too slow for short mode")
+	}
+	runChangeHistories(t, *seedCount/12, true, catalog.BuildActivitySets, write.Increment, write.OutOfRange)
+}
+
+func runChangeHistories(t *testing.T, historyCount int, hasVersion4Features bool, expectedEvents ...any) {
 	var events sync.Map
 	t.Cleanup(func() {
-		for _, expected := range []any{
-			catalog.BuildIndex, catalog.CheckUnique, catalog.BuildEmbedded, catalog.BuildPins, catalog.TrimEntries, catalog.EraseFields, catalog.ClearTree,
-			"violation", write.UniqueViolation, write.UnknownCollection, write.InvalidDocument,
-		} {
+		for _, expected := range expectedEvents {
 			if _, hasOccurred := events.Load(fmt.Sprint(expected)); !hasOccurred {
 				t.Errorf("no history had the event %q", expected)
 			}
 		}
 	})
-	for seed := range *seedCount / 8 {
+	for seed := range historyCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			for event, hasOccurred := range runChangeHistory(t, seed, false) {
+			for event, hasOccurred := range runChangeHistory(t, seed, hasVersion4Features) {
 				if hasOccurred {
 					events.Store(event, true)
 				}

@@ -15,15 +15,44 @@ func (e *execution) hasUnknownOperation(signed *write.Signed) bool {
 	if e.rules < RulesVersion4 && signed.P256Key != nil {
 		return true
 	}
-	if e.rules < RulesVersion4 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind == write.SetPosition }) {
+	if e.rules < RulesVersion4 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind >= write.SetPosition }) {
 		return true
 	}
 	return e.rules < RulesVersion2 && slices.ContainsFunc(signed.Operations, func(operation write.Operation) bool { return operation.Kind >= write.Update })
 }
 
-// mergeStoredValues completes the values of an Update with the fields of d that it neither sets nor removes.
-func (e *execution) mergeStoredValues(d *document, removed write.FieldSet, values []schema.Value) *rejection {
-	c := d.collection
+// addStoredValues replaces each addend in the values of an Increment by its sum with the field of d.
+func (e *execution) addStoredValues(d *document, values []schema.Value) *rejection {
+	c, storedValues := d.collection, e.getValues(d, &d.current)
+	for _, field := range c.Fields {
+		if field.BodyIndex < 0 || values[field.Number] == nil {
+			continue
+		}
+		if err := c.CheckAddend(field, values[field.Number]); err != nil {
+			return &rejection{write.InvalidDocument, err}
+		}
+		var stored int64
+		if storedValues != nil {
+			stored = storedValues[field.Number].Int()
+		}
+		addend := values[field.Number].Int()
+		sum := stored + addend
+		if hasOverflowed := sum < stored != (addend < 0); hasOverflowed || sum < field.Min || sum > field.Max {
+			return rejectf(write.OutOfRange, "field %q of %q is %d plus %d, expected %d to %d", field.Name, c.Name, stored, addend, field.Min, field.Max)
+		}
+		values[field.Number] = e.keepScratch(schema.AppendInt(e.scratch[:0], sum))
+	}
+	return nil
+}
+
+// mergeStoredValues completes the values of an Update or an Increment with the fields of d that it neither sets nor removes.
+func (e *execution) mergeStoredValues(d *document, operation *write.Operation, values []schema.Value) *rejection {
+	c, removed := d.collection, operation.Removed
+	if operation.Kind == write.Increment {
+		if rejected := e.addStoredValues(d, values); rejected != nil {
+			return rejected
+		}
+	}
 	for number := range removed.Numbers() {
 		if number >= len(values) || values[number] != nil || !c.Fields[number].Optional {
 			return rejectf(write.InvalidDocument, "the update removes field %d of %q, expected an optional field that it does not set", number, c.Name)

@@ -146,7 +146,7 @@ func (e *execution) visitRuleDocuments(source documentSource, named namedDocumen
 			e.followPath(source, path, e.getValues(named.document, &named.current))
 		}
 	}
-	if kind != write.Put && kind != write.Update {
+	if kind != write.Put && !kind.IsPartial() {
 		return
 	}
 	values := e.getProposedValues(named)

@@ -59,6 +59,10 @@ const (
 
 	// SetPosition sets the signing account's position with the name Key to Body, or deletes it if Body is empty (Key, Body, Condition).
 	SetPosition
+
+	// Increment is Update, except that each field of Body is an int that is added to the stored value, or to 0 if that
+	// is absent (Collection, Key, Body, Condition).
+	Increment
 )
 
 // operationField is a set of the fields that an operation encodes, in the order of the constants.
@@ -81,7 +85,7 @@ const (
 // getFields returns the fields of an operation of kind k, or 0 if k is unknown.
 func (k Kind) getFields() operationField {
 	switch k {
-	case Put, Import:
+	case Put, Import, Increment:
 		return fieldDocumentKey | fieldBody | fieldCondition
 	case Update:
 		return fieldDocumentKey | fieldBody | fieldRemoved | fieldCondition
@@ -114,6 +118,9 @@ func (k Kind) IsDocumentOperation() bool { return k.getFields()&fieldDocumentKey
 
 // HasBody reports whether an operation of kind k has a Body.
 func (k Kind) HasBody() bool { return k.getFields()&fieldBody != 0 }
+
+// IsPartial reports whether an operation of kind k keeps the stored value of each field that its Body lacks.
+func (k Kind) IsPartial() bool { return k == Update || k == Increment }
 
 // IsAccountOperation reports whether an operation of kind k has an Account.
 func (k Kind) IsAccountOperation() bool { return k.getFields()&fieldOwner != 0 }
@@ -236,7 +243,7 @@ func readOperation(reader *codec.Reader) Operation {
 	operation := Operation{Kind: Kind(reader.ReadUint8())}
 	fields := operation.Kind.getFields()
 	if fields == 0 {
-		reader.Failf("operation kind is %d, expected 1 to %d", operation.Kind, SetPosition)
+		reader.Failf("operation kind is %d, expected 1 to %d", operation.Kind, Increment)
 	}
 	if fields&fieldDocumentKey != 0 {
 		operation.Collection = readName(reader, "collection", trie.MaxTreeNameBytes)
@@ -306,6 +313,6 @@ func (k Kind) String() string {
 	return [...]string{
 		"put", "import", "delete", "takedown", "check", "create_account", "add_keys", "revoke_keys", "replace_keys",
 		"set_recovery_key", "set_roles", "set_suspended", "set_write_limit", "set_schema", "set_membership", "update",
-		"delete_account", "set_position",
+		"delete_account", "set_position", "increment",
 	}[k-1]
 }

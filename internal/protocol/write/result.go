@@ -76,6 +76,7 @@ const (
 	AbsentRuleFailed
 	OwnerScanRunning
 	ImmutableRuleFailed
+	OutOfRange
 )
 
 // statusText is the stable identifier of a status, and its explanation.
@@ -111,6 +112,7 @@ func (s Status) getText() statusText {
 		AbsentRuleFailed:    {"absent_rule_failed", "a document that the collection's write rules forbid exists"},
 		OwnerScanRunning:    {"owner_scan_running", "sign-ups pause until the cluster has found the owners of its documents; send a new write later"},
 		ImmutableRuleFailed: {"immutable_rule_failed", "the write changes a field that a rule of the schema declares immutable"},
+		OutOfRange:          {"out_of_range", "the increment would take a field below its min or above its max"},
 	}
 	if int(s) < len(texts) && texts[s].name != "" {
 		return texts[s]

@@ -66,6 +66,34 @@ func (c *Collection) EncodePartial(fields map[string]any) (document Document, re
 	return Document{c.Name, c.AppendKey(nil, values), c.AppendBody(nil, values)}, removed, nil
 }
 
+// EncodeAddends encodes the primary key in fields, and each other field as an int that is added to the stored one. So
+// min and max do not limit it.
+func (c *Collection) EncodeAddends(fields map[string]any) (Document, error) {
+	key, err := c.EncodeKey(fields)
+	if err != nil {
+		return Document{}, err
+	}
+	values, _ := c.encodeValues(fields) // EncodeKey has encoded them.
+	for _, field := range c.VisibleFields {
+		if _, isNamed := fields[field.Name]; isNamed && field.BodyIndex >= 0 {
+			if err := c.CheckAddend(field, values[field.Number]); err != nil {
+				return Document{}, err
+			}
+		}
+	}
+	return Document{c.Name, key, c.AppendBody(nil, values)}, nil
+}
+
+// CheckAddend checks that field is an int, and that addend is one.
+func (c *Collection) CheckAddend(field *Field, addend Value) error {
+	if field.Type != Int {
+		return c.newFieldError(field.Name, fmt.Errorf("type is %v, expected int for an increment", field.Type))
+	} else if len(addend) != Int.getWidth() {
+		return c.newFieldError(field.Name, errors.New("expected an integer to add"))
+	}
+	return nil
+}
+
 // EncodeKey validates and encodes the primary key in fields, which may hold other fields too.
 func (c *Collection) EncodeKey(fields map[string]any) ([]byte, error) {
 	values, err := c.encodeValues(fields)

@@ -551,7 +551,7 @@ test("the signed write equals the example of the specification", async () => {
 test("layouts take no write of 1 MiB above the size limit", async () => {
   const crypto = createCryptoProvider();
   const signBytes = (version: 1 | 2, byteCount: number) => {
-    const operations = { version, bytes: new Uint8Array(byteCount - 126), targets: [] };
+    const operations = { version, bytes: new Uint8Array(byteCount - 126), targets: [], conflicts: [] };
     return signWrite({ expiry: 1, superseded: [], operations }, generateKey("ann"), "cc".repeat(32), crypto);
   };
   for (const [version, limit] of [

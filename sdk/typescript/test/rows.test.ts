@@ -281,3 +281,26 @@ test("a row with a hidden field that has since been dropped is written only if t
   await assert.rejects(putRows("dropped", present), { code: "invalid_request", message: /has no field "link"/ });
   assert.deepEqual((await session.query(from("dropped").build())).page, [{ id: 0 }, { id: 1 }]);
 });
+
+test("concurrent increments of one session all apply, and a later put follows them", async () => {
+  const collection = "counters";
+  await addCollection(collection, { total: "int", note: "string" });
+  const increment = (fields: Row): Operation => ({ kind: "increment", collection, fields: { id: 1, ...fields } });
+  await Promise.all(Array.from({ length: 40 }, (_, index) => session.write(admin, [increment({ total: index - 10 })])));
+  assert.deepEqual(await readRows(collection), [{ id: 1, total: 380 }]);
+  await assert.rejects(session.write(admin, [increment({ total: 2n ** 63n - 1n })]), { reason: "out_of_range" });
+  await assert.rejects(session.write(admin, [{ ...increment({ id: 2, total: 1 }), if: "present" } as Operation]), {
+    reason: "condition_failed",
+  });
+  for (const fields of [{ note: "text" }, { total: null }, { total: 0.5 }]) {
+    await assert.rejects(session.write(admin, [increment(fields)]), { code: "invalid_request" });
+  }
+
+  const first = await session.prepareWrite(admin, [increment({ total: 1 })]);
+  await session.write(admin, [increment({ total: 1 })]);
+  await first.send();
+  assert.deepEqual(await readRows(collection), [{ id: 1, total: 382 }]);
+  const delayed = await session.prepareWrite(admin, [increment({ total: 1 })]);
+  await putRows(collection, { id: 1, total: 0 });
+  await assert.rejects(delayed.send(), { reason: "superseded" });
+});

@@ -32,7 +32,7 @@ test("P-256 keys have the public keys of the vectors", () => {
 
 test("a P-256 write has the bytes of the first vector, with either format of signature", async () => {
   const crypto = createCryptoProvider({ getRandomBytes: (length) => new Uint8Array(length).fill(0xaa) });
-  const operations = { version: 1 as const, bytes: hexToBytes("011103616e6e"), targets: [] };
+  const operations = { version: 1 as const, bytes: hexToBytes("011103616e6e"), targets: [], conflicts: [] };
   for (const format of ["compact", "der"] as const) {
     const key = new SignerKey("ann", createSigner(0, format));
     const signed = await signWrite({ expiry: 1_800_000_000_000_000, superseded: [], operations }, key, vectors.cluster_id, crypto);

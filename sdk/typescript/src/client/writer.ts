@@ -105,7 +105,7 @@ export class SessionWriter {
     for (;;) {
       const now = await this.confirmTime(deadline);
       await trust.checkConflict();
-      const superseded = this.findPredecessors(targets);
+      const superseded = this.findPredecessors(encoded.conflicts);
       const blocker = superseded.find(({ account }) => account !== key.account) ?? superseded[MAX_SUPERSEDED_COUNT];
       if (blocker) {
         await this.waitForResult(blocker.writeId, deadline);
@@ -134,11 +134,13 @@ export class SessionWriter {
   }
 
   /** Returns the writes to `targets` that can still execute, and forgets all whose result is no longer retained. */
-  private findPredecessors(targets: readonly bigint[]): WriteRecord[] {
+  private findPredecessors(targets: readonly string[]): WriteRecord[] {
     const { unresolved } = this.state;
-    const { newestTimestamp } = this.services.connection.time;
+    if (unresolved.size === 0) return [];
+    const { crypto, time } = this.services.connection;
+    const { newestTimestamp } = time;
     // An app that parses a saved session and encodes it again rounds the hashes to doubles.
-    const targetSet = new Set(targets.map(Number));
+    const targetSet = new Set(targets.map((target) => Number(hashTarget(target, crypto.sha256))));
     const predecessors: WriteRecord[] = [];
     for (const record of unresolved.values()) {
       if (record.expiry + RESULT_RETENTION_MICROSECONDS < newestTimestamp) unresolved.delete(record.writeId);

@@ -119,6 +119,19 @@ export function encodeChanges(collection: Collection, changes: Fields): [body: U
   return [joinValues(collection, values), Uint8Array.from(removed)];
 }
 
+/** Returns the body of the ints that `addends` adds to the stored ones, so `min` and `max` do not limit them. */
+export function encodeAddends(collection: Collection, addends: Fields): Uint8Array {
+  const values = collection.bodyFields.map((field) => {
+    const input = getInput(addends, field);
+    if (input === undefined || (input === null && !collection.fields.includes(field))) return undefined;
+    const name = `${collection.name}.${field.name}`;
+    return field.type === "int"
+      ? encodeValue("int", input, name)
+      : rejectRequest(`${name} has type ${field.type}, expected int for an increment`);
+  });
+  return joinValues(collection, values);
+}
+
 /** Returns the body fields that `fields` has a value for and, if `includesRemoved`, those that it removes. */
 export function listUsedFields(collection: Collection, fields: Fields, includesRemoved: boolean): Field[] {
   return collection.bodyFields.filter((field) => {

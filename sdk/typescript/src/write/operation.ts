@@ -5,7 +5,15 @@ import type { HashFunction } from "../crypto.js";
 import { rejectRequest } from "../errors.js";
 import { copyFields } from "../query/hidden_fields.js";
 import { checkCount } from "../query/template.js";
-import { checkFieldNames, encodeBody, encodeChanges, encodePrimaryKey, type Fields, listUsedFields } from "../verifier/document.js";
+import {
+  checkFieldNames,
+  encodeAddends,
+  encodeBody,
+  encodeChanges,
+  encodePrimaryKey,
+  type Fields,
+  listUsedFields,
+} from "../verifier/document.js";
 import { isObject } from "../verifier/json.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
@@ -17,9 +25,10 @@ export type WriteCondition = "absent" | "present" | { readonly unchanged: Fields
 interface DocumentOperation {
   /**
    * `put` replaces the whole document. `update` changes an existing one: it sets `fields`, removes those that are `null`, and keeps
-   * the others. `upsert` is `update` that also creates. For `delete`, `takedown` and `check`, `fields` needs only the primary key.
+   * the others. `upsert` is `update` that also creates. `increment` is `upsert` that adds each of `fields` to the stored int, or to 0.
+   * For `delete`, `takedown` and `check`, `fields` needs only the primary key.
    */
-  readonly kind: "put" | "update" | "upsert" | "import" | "delete" | "takedown" | "check";
+  readonly kind: "put" | "update" | "upsert" | "increment" | "import" | "delete" | "takedown" | "check";
   readonly collection: string;
   readonly fields: Fields;
   readonly if?: WriteCondition;
@@ -64,9 +73,10 @@ const KIND_NUMBERS: Readonly<Record<Operation["kind"], number>> = {
   update: 16,
   upsert: 16,
   delete_account: 17,
+  increment: 19,
 };
 const KINDS = Object.keys(KIND_NUMBERS);
-const DOCUMENT_KINDS: readonly Operation["kind"][] = ["put", "update", "upsert", "import", "delete", "takedown", "check"];
+const DOCUMENT_KINDS: readonly Operation["kind"][] = ["put", "update", "upsert", "increment", "import", "delete", "takedown", "check"];
 const MAX_OPERATION_COUNT = 1000;
 const MAX_KEY_BYTES = 1024;
 const MAX_ACCOUNT_LIST_LENGTH = 16;
@@ -80,6 +90,8 @@ export interface EncodedOperations {
   readonly bytes: Uint8Array;
   /** A name for each document or account that the operations change. */
   readonly targets: readonly string[];
+  /** The targets of the writes that these operations must follow. Increments commute, so one follows no other. */
+  readonly conflicts: readonly string[];
 }
 
 /** Returns a copy that shares no object with `operation`. It needs no schema, so a write can take it before its first `await`. */
@@ -99,6 +111,7 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
   }
   const writer = new Writer().writeUvarint(operations.length);
   const targets = new Set<string>();
+  const conflicts = new Set<string>();
   for (const operation of operations) {
     if (!KINDS.includes(operation.kind))
       rejectRequest(`an operation has kind ${JSON.stringify(operation.kind)}, expected one of ${KINDS.join(", ")}`);
@@ -110,17 +123,22 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
     if (operation.kind === "set_schema") {
       if (operations.length > 1) rejectRequest(`set_schema is one of ${operations.length} operations, expected the only one`);
       writer.writePrefixed(encodeUtf8(operation.schemaJson)).writeByte(0);
-      targets.add("$schema");
+      for (const names of [targets, conflicts]) names.add("$schema");
     } else if ("collection" in operation) {
       const key = writeDocumentOperation(writer, schema.getCollection(operation.collection), operation, sha256);
-      if (operation.kind !== "check") targets.add(`${operation.collection}/${key}`);
+      if (operation.kind === "check") continue;
+      // No primary key is a prefix of another, so the name with a "+" is that of no document.
+      const name = `${operation.collection}/${key}`;
+      conflicts.add(name);
+      targets.add(operation.kind === "increment" ? `${name}+` : name);
+      if (operation.kind !== "increment") conflicts.add(`${name}+`);
     } else {
       writeAccountOperation(writer, operation);
-      targets.add(`/${operation.owner}`);
+      for (const names of [targets, conflicts]) names.add(`/${operation.owner}`);
     }
   }
   const version = operations.some((operation) => "collection" in operation || operation.kind === "set_schema") ? 2 : 1;
-  return { version, bytes: writer.finish(), targets: [...targets] };
+  return { version, bytes: writer.finish(), targets: [...targets], conflicts: [...conflicts] };
 }
 
 /** Returns the 64-bit hash by which a saved session of either SDK names one of `EncodedOperations.targets`. */
@@ -140,8 +158,10 @@ function writeDocumentOperation(writer: Writer, collection: Collection, operatio
   writer.writePrefixed(encodeUtf8(collection.name)).writePrefixed(binaryToBytes(key));
   const isPut = operation.kind === "put" || operation.kind === "import";
   const isUpdate = operation.kind === "update" || operation.kind === "upsert";
-  const usedFields = isPut || isUpdate ? listUsedFields(collection, operation.fields, isUpdate) : [];
+  const isIncrement = operation.kind === "increment";
+  const usedFields = isPut || isUpdate || isIncrement ? listUsedFields(collection, operation.fields, isUpdate) : [];
   if (isPut) writer.writePrefixed(encodeBody(collection, operation.fields));
+  if (isIncrement) writer.writePrefixed(encodeAddends(collection, operation.fields));
   if (isUpdate) for (const bytes of encodeChanges(collection, operation.fields)) writer.writePrefixed(bytes);
   const condition = operation.if ?? (operation.kind === "update" ? "present" : undefined);
   if (typeof condition === "object") {

@@ -44,6 +44,7 @@ const STATUS_NAMES = [
   "absent_rule_failed",
   "owner_scan_running",
   "immutable_rule_failed",
+  "out_of_range",
 ];
 
 /** How a later write names one that it supersedes. */
