@@ -10,16 +10,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
-	"github.com/proofjoin/proofjoin/internal/replication/relay"
-	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 )
-
-// syncRetryDelay is the pause after a state sync that no peer could serve.
-const syncRetryDelay = 250 * time.Millisecond
 
 // retireTimeout bounds the wait for a successor, after which an election is no slower.
 const retireTimeout = time.Second
@@ -113,8 +107,8 @@ func (r *Replica) Retire() {
 	}
 }
 
-// followLog executes the log on store, and replaces the store whenever the log no longer reaches
-// back to it or a state sync is faster. It closes store, which may be nil.
+// followLog executes the log on store, and syncs the store whenever the log no longer reaches
+// back to it or that is faster. It closes store, which may be nil.
 func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *openedStore) error {
 	var renewLog func(context.Context)
 	for {
@@ -142,66 +136,6 @@ func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *op
 		node.Restore(store.metadata.Position, result.Sources...)
 		if renewLog = nil; result.Metadata != nil {
 			renewLog = func(ctx context.Context) { fetcher.Renew(ctx, result) }
-		}
-	}
-}
-
-func (r *Replica) newFetcher() *statesync.Fetcher {
-	return &statesync.Fetcher{
-		Genesis: r.genesis, Logger: r.logger, MemoryBytes: r.settings.GetCacheBytes(),
-		Call: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
-			return r.network.Call(ctx, peer, relay.ChannelSync, request)
-		},
-		OnProgress: func(doneCount, totalCount int) {
-			r.setCondition(api.Syncing, fmt.Sprintf("copied %d of %d chunks", doneCount, totalCount))
-		},
-	}
-}
-
-// syncState gives the closed store, which has ownHeight if it is usable, a recent certified state as its replacement. It
-// waits for a peer that has one. An optional sync makes one attempt, and keeps the store and returns an empty result if that fails.
-func (r *Replica) syncState(ctx context.Context, node *consensus.Node, fetcher *statesync.Fetcher, ownHeight uint64, isOptional bool) (statesync.Result, error) {
-	r.setCondition(api.Syncing, "looking for peers")
-	directory := r.paths.GetStateDirectory()
-	fetcher.CheckPosition = func(position consensus.Position) error { return checkOffer(node, position, ownHeight) }
-	// The attempts alternate, because a non-voter may have the only state.
-	for listSources, listNextSources := r.listSyncSources, r.listPeerIndexes; ; listSources, listNextSources = listNextSources, listSources {
-		before, err := directory.Recover()
-		if err != nil {
-			return statesync.Result{}, err
-		}
-		start := time.Now()
-		result, err := fetcher.Fetch(ctx, directory.GetIncomingPath(), listSources())
-		// checkOffer has compared the offer with an original that is in use. A leader has every acknowledged write.
-		isRedundant := ownHeight > 0 && !before.HasReplacement || node.GetStatus().HasLeader
-		if err == nil && isRedundant {
-			err = checkpoint.MarkSuperseding(directory.GetIncomingPath())
-		}
-		switch {
-		case err == nil:
-			r.logger.Info("state sync finished", "height", result.Metadata.Position.Height, "duration", time.Since(start))
-			r.metrics.stateSyncs.Inc()
-			r.isStateUnreadable = false
-			return result, directory.Commit(directory.GetIncomingPath())
-		case isOptional && ctx.Err() == nil:
-			r.logger.Warn("state sync failed, so the replay continues", "error", err)
-			return statesync.Result{}, nil
-		case isDiskFull(err):
-			err = errors.Join(err, os.RemoveAll(directory.GetIncomingPath()))
-			// A disk can fill up before a node that has just started hears from the leader, and the error restarts the node.
-			if isRedundant || r.waitForLeader(ctx, recoveryDelay) {
-				err = errors.Join(err, r.deleteStates())
-			}
-			return result, err
-		case !errors.Is(err, statesync.ErrNoSource) || r.isStateUnreadable:
-			return result, errors.Join(err, os.RemoveAll(directory.GetIncomingPath()))
-		}
-		r.setCondition(api.Syncing, err.Error())
-		if err := r.checkOriginal(ownHeight); err != nil {
-			return result, err
-		}
-		if !sleep(ctx, syncRetryDelay) {
-			return result, ctx.Err()
 		}
 	}
 }

@@ -30,6 +30,8 @@ type Paths struct {
 	Data string
 	// State holds the store, Log the Raft log, and Signed the record of signed headers.
 	State, Log, Signed string
+	// PartialState holds the progress of a state sync that cannot work in place. It is inside State, which may be a volume.
+	PartialState string
 	// Certificates holds the CertificateFile.
 	Certificates string
 	// Purged holds the height up to which taken-down documents have been erased from State.
@@ -42,6 +44,7 @@ func GetPaths(replicaDirectory string) Paths {
 	return Paths{
 		Data: data, State: filepath.Join(data, "state"), Log: filepath.Join(data, "log"), Signed: filepath.Join(data, "signed"),
 		Purged: filepath.Join(data, "purged.json"), Certificates: filepath.Join(data, "certificates"),
+		PartialState: filepath.Join(data, "state", "state.partial"),
 	}
 }
 
@@ -86,6 +89,11 @@ func (p Paths) CreateRestoreMarks(roster *membership.Roster) error {
 // MarkCorrupt records that the store in directory has failed verification. Its files stay, because they may be the only copy.
 func MarkCorrupt(directory string) error {
 	return replaceable.CreateEmptyFile(vfs.Default, filepath.Join(directory, corruptMarkName))
+}
+
+// UnmarkCorrupt undoes MarkCorrupt, if it was called.
+func UnmarkCorrupt(directory string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(directory, corruptMarkName)), SyncDirectory(directory))
 }
 
 // IsMarkedCorrupt reports whether MarkCorrupt was called for the store in directory.

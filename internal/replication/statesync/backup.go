@@ -137,7 +137,7 @@ func (r *BackupReader) GetMetadata() *checkpoint.Metadata { return r.offer.metad
 
 // Import verifies the rest of the backup, and writes it to a new store in directory.
 func (r *BackupReader) Import(ctx context.Context, directory string) error {
-	importer, err := r.offer.newImporter(directory, 0)
+	importer, err := r.offer.newImporter(directory, store.Options{})
 	if err != nil {
 		return err
 	}

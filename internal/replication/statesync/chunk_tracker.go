@@ -8,9 +8,6 @@ import (
 
 // chunkTracker records which chunks are requested and which are stored. It is safe for concurrent use.
 type chunkTracker struct {
-	// storeMutexes has one mutex for each chunk, which is held while a copy of that chunk is stored.
-	storeMutexes []sync.Mutex
-
 	mutex sync.Mutex
 	// pendingSources has the last source of each chunk that is requested and not stored.
 	pendingSources map[int]uint32
@@ -18,7 +15,7 @@ type chunkTracker struct {
 }
 
 func newChunkTracker(chunkCount int) *chunkTracker {
-	return &chunkTracker{storeMutexes: make([]sync.Mutex, chunkCount), pendingSources: map[int]uint32{}, isStored: make([]bool, chunkCount)}
+	return &chunkTracker{pendingSources: map[int]uint32{}, isStored: make([]bool, chunkCount)}
 }
 
 // assignChunk records that source is asked for the chunk at index. It returns false if that chunk is stored.
@@ -41,19 +38,12 @@ func (t *chunkTracker) findChunkToHedge(source uint32) (index int, isFound bool)
 	return slices.Min(slices.Collect(maps.Keys(t.pendingSources))), true
 }
 
-// storeChunkOnce calls storeChunk unless an earlier call for index has succeeded, because the importer would write the pages of a second copy too.
-func (t *chunkTracker) storeChunkOnce(index int, storeChunk func() error) error {
-	t.storeMutexes[index].Lock()
-	defer t.storeMutexes[index].Unlock()
-	if t.isStored[index] { // Its writer holds both mutexes.
-		return nil
-	}
-	if err := storeChunk(); err != nil {
-		return err
-	}
+// markStored returns false if the chunk at index was stored before.
+func (t *chunkTracker) markStored(index int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	wasStored := t.isStored[index]
 	t.isStored[index] = true
 	delete(t.pendingSources, index)
-	return nil
+	return !wasStored
 }

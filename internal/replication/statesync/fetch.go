@@ -8,10 +8,9 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
+	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -25,10 +24,6 @@ const RenewalInterval = 15 * time.Second
 
 const (
 	maxSourceCount = 4
-	// maxWorkersPerSource bounds the load on a source, where a chunk costs a quarter of what it costs here.
-	maxWorkersPerSource = 16
-	// workerBytes is the memory of a worker: the largest usual chunk, and the buffers of its segment.
-	workerBytes = 10 << 20
 	// candidateCount is the number of peers, chosen at random, that one attempt asks.
 	candidateCount = 8
 	// heightTimeout covers the four round trips of a call on a new connection over a slow link.
@@ -38,17 +33,12 @@ const (
 	// stragglerDelay is how long the other peers have after the first has reported its height, or has retained the state.
 	// It is also how long a worker is idle before it hedges.
 	stragglerDelay = time.Second
-	// hedgeTimeout limits the second request for a chunk, and so the time that it takes from the first on a narrow link.
-	hedgeTimeout = 3 * time.Second
-	// maxFailureCount is the number of consecutive failed calls after which a worker gives up its source.
-	maxFailureCount = 3
-	retryDelay      = 500 * time.Millisecond
 )
 
 // ErrNoSource is wrapped by the error of a sync that no peer could serve. It can be repeated.
 var ErrNoSource = errors.New("no peer can serve the state")
 
-// Fetcher copies the state from peers.
+// Fetcher fetches from peers what a directory lacks of their state.
 type Fetcher struct {
 	// Call sends a request to the Serve function of a peer.
 	Call    func(ctx context.Context, peer uint32, request []byte) ([]byte, error)
@@ -56,8 +46,11 @@ type Fetcher struct {
 	// Roster, unless nil, allows the initial state while no peer has a certified one.
 	Roster *membership.Roster
 	Logger *slog.Logger
-	// MemoryBytes, unless 0, is the size of the store's cache. It limits the chunks in progress, but not below two for each source.
-	MemoryBytes int64
+	// StoreOptions is those of the store. Its CacheBytes, unless 0, limits the chunks in progress, but not below two for each source.
+	StoreOptions store.Options
+	// Base, unless empty, is the directory of the replica's own closed store. IsBaseDamaged has each reused leaf of it checked.
+	Base          string
+	IsBaseDamaged bool
 	// CheckPosition, unless nil, can refuse the offered state before any of it is written.
 	CheckPosition func(consensus.Position) error
 	// OnProgress is called, from any goroutine, after each chunk.
@@ -75,32 +68,84 @@ type Result struct {
 	Metadata *checkpoint.Metadata
 	// Sources lists the peers that retain the log after the state.
 	Sources []uint32
+	// IsInPlace means that the state is in Fetcher.Base. It is set after an error too.
+	IsInPlace bool
+	// ReceivedBytes and SentBytes count the listings and the chunks, and their requests.
+	ReceivedBytes, SentBytes int64
 
 	requestHeight uint64
 }
 
-// Fetch writes a recent certified state of some of peers to a new store in directory.
-func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (Result, error) {
+// Fetch brings f.Base to a recent certified state of some of peers. If that store does not open, or is newer and so may
+// have the only copy of a write, it uses directory. After an error or a crash, the next call reuses what this one has fetched.
+func (f *Fetcher) Fetch(ctx context.Context, directory string, peers []uint32) (result Result, err error) {
+	for err = errTargetIsOld; errors.Is(err, errTargetIsOld); {
+		err = f.fetchTarget(ctx, directory, peers, &result)
+	}
+	return result, err
+}
+
+// fetchTarget makes one pass towards the peers' present state, and updates result.
+func (f *Fetcher) fetchTarget(ctx context.Context, directory string, peers []uint32, result *Result) error {
 	offered, sources, err := f.findOffer(ctx, peers)
 	if err == nil && f.CheckPosition != nil {
 		err = f.CheckPosition(offered.metadata.Position)
 	}
 	if err != nil {
-		return Result{}, err
+		return err
 	}
-	f.Logger.Info("state sync started", "height", offered.metadata.Position.Height, "sources", sources, "chunks", len(offered.chunkRequests))
-	importer, err := offered.newImporter(directory, f.MemoryBytes)
+	importer, err := f.openBase(offered)
+	if result.IsInPlace = err == nil; !result.IsInPlace {
+		if f.Base != "" {
+			f.Logger.Warn("state sync cannot reuse the replica's own state", "error", err)
+		}
+		importer, err = offered.newImporter(directory, f.StoreOptions)
+	}
+	if errors.Is(err, store.ErrCorrupt) { // It has only the progress of earlier attempts.
+		if err = os.RemoveAll(directory); err == nil {
+			importer, err = offered.newImporter(directory, f.StoreOptions)
+		}
+	}
 	if err != nil {
-		return Result{}, err
+		return err
 	}
 	defer importer.Close()
-	if err := f.fetchChunks(ctx, sources, offered, importer); err != nil {
-		return Result{}, err
+	pass := newPass(f, sources, offered, importer)
+	f.Logger.Info("state sync started", "height", offered.metadata.Position.Height, "sources", sources, "chunks", len(offered.chunkRequests),
+		"missing_chunks", pass.missingCount, "in_place", result.IsInPlace)
+	err = pass.run(ctx)
+	result.ReceivedBytes += pass.receivedBytes.Load()
+	result.SentBytes += pass.sentBytes.Load()
+	if err == nil {
+		err = importer.Finish(offered.metadata.Encode())
 	}
-	if err := importer.Finish(offered.metadata.Encode()); err != nil {
-		return Result{}, err
+	if err != nil {
+		return err
 	}
-	return Result{offered.metadata, sources, offered.getRequestHeight()}, importer.Close()
+	result.Metadata, result.Sources, result.requestHeight = offered.metadata, sources, offered.getRequestHeight()
+	return importer.Close()
+}
+
+// openBase returns the importer of f.Base, unless offered may lack some of its writes.
+func (f *Fetcher) openBase(offered *offer) (*store.Importer, error) {
+	if f.Base == "" {
+		return nil, os.ErrNotExist
+	}
+	importer, err := offered.newImporter(f.Base, f.StoreOptions)
+	if err != nil {
+		return nil, err
+	}
+	own, err := checkpoint.DecodeMetadata(importer.Metadata())
+	if height := offered.metadata.Position.Height; err == nil && own.Position.Height > height {
+		err = fmt.Errorf("it has height %d, expected at most the offered %d", own.Position.Height, height)
+	}
+	if err != nil {
+		return nil, errors.Join(err, importer.Close())
+	}
+	if f.IsBaseDamaged {
+		importer.DistrustBase()
+	}
+	return importer, nil
 }
 
 // findOffer returns a verified offer, and the peers that retain its state.
@@ -225,118 +270,4 @@ func (f *Fetcher) retainOffer(ctx context.Context, candidates, peers []uint32, h
 		failures = append(failures, fmt.Errorf("replica %d: %s", source, err.Error()))
 	}
 	return nil, nil, errors.Join(failures...)
-}
-
-// countWorkers returns the number of workers for each of sourceCount sources.
-func (f *Fetcher) countWorkers(sourceCount int) int {
-	totalCount := 2 * runtime.GOMAXPROCS(0)
-	if f.MemoryBytes > 0 {
-		totalCount = min(totalCount, int(f.MemoryBytes/workerBytes))
-	}
-	return min(max(2, totalCount/sourceCount), maxWorkersPerSource)
-}
-
-// fetchChunks runs several workers for each source. They share one queue, so a fast source serves
-// more chunks, and the chunk of a failed or silent source goes to another.
-func (f *Fetcher) fetchChunks(ctx context.Context, sources []uint32, offered *offer, importer *store.Importer) error {
-	totalCount := len(offered.chunkRequests)
-	if totalCount == 0 {
-		return nil
-	}
-	// A failed chunk does not wait for the end of queue, because the importer holds memory for each later one.
-	queue, retries := make(chan int, totalCount), make(chan int, totalCount)
-	for index := range totalCount {
-		queue <- index
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var doneCount atomic.Int64
-	tracker := newChunkTracker(totalCount)
-	fetchChunk := func(source uint32, index int, timeout time.Duration) error {
-		callContext, cancelCall := context.WithTimeout(ctx, timeout)
-		defer cancelCall()
-		chunk, err := f.Call(callContext, source, encodeRequest(requestChunk, offered.getRequestHeight(), offered.chunkRequests[index]))
-		if err != nil {
-			return err
-		}
-		return tracker.storeChunkOnce(index, func() error {
-			if err := importer.AddChunk(index, chunk); err != nil {
-				if !errors.Is(err, store.ErrInvalidChunk) {
-					cancel(err)
-				}
-				return err
-			}
-			done := int(doneCount.Add(1))
-			f.OnProgress(done, totalCount)
-			if done == totalCount {
-				cancel(nil)
-			}
-			return nil
-		})
-	}
-	// hedgeChunks asks an idle source for the pending chunks of the others, whose requests continue. The delay may be
-	// that of the receiver's own link, so only one hedged request runs at a time, and a source gets none after its first failed one.
-	var hedgeMutex sync.Mutex
-	hasFailedHedge := map[uint32]bool{}
-	hedgeChunks := func(source uint32) {
-		if !hedgeMutex.TryLock() {
-			return
-		}
-		defer hedgeMutex.Unlock()
-		for !hasFailedHedge[source] {
-			index, isFound := tracker.findChunkToHedge(source)
-			if !isFound {
-				return
-			}
-			hasFailedHedge[source] = fetchChunk(source, index, hedgeTimeout) != nil
-		}
-	}
-	runWorker := func(source uint32, failureLimit int) {
-		for failureCount := 0; failureCount < failureLimit && ctx.Err() == nil; {
-			var index int
-			select {
-			case index = <-queue:
-			case index = <-retries:
-			case <-time.After(stragglerDelay):
-				if failureCount == 0 { // This worker then has all of its attempts for a chunk that the hedge makes time out.
-					hedgeChunks(source)
-				}
-				continue
-			case <-ctx.Done():
-				return
-			}
-			if !tracker.assignChunk(index, source) {
-				continue
-			}
-			if err := fetchChunk(source, index, callTimeout); err == nil {
-				failureCount = 0
-			} else if ctx.Err() == nil {
-				f.Logger.Warn("state sync chunk failed", "source", source, "chunk", index, "error", err)
-				retries <- index
-				failureCount++
-				time.Sleep(retryDelay)
-			}
-		}
-	}
-	var workers sync.WaitGroup
-	for _, source := range sources {
-		// Concurrent chunks can all time out on a narrow link, so one worker outlasts the others.
-		workers.Go(func() { runWorker(source, 2*maxFailureCount) })
-		// More chunks at once would take the leader's uplink from the blocks.
-		if len(sources) > 1 && slices.Contains(f.leaders, source) {
-			continue
-		}
-		for range f.countWorkers(len(sources)) - 1 {
-			workers.Go(func() { runWorker(source, maxFailureCount) })
-		}
-	}
-	workers.Wait()
-	switch {
-	case int(doneCount.Load()) == totalCount:
-		return nil
-	case ctx.Err() != nil:
-		return context.Cause(ctx)
-	default:
-		return fmt.Errorf("%w: all of %v failed after %d of %d chunks", ErrNoSource, sources, doneCount.Load(), totalCount)
-	}
 }

@@ -60,12 +60,16 @@ func newGenesis(t testing.TB, voters *certificatetest.Voters) *checkpoint.Chain 
 
 // newSource returns a state of several trees, and so of several chunks, whose entries all hold value.
 func newSource(t testing.TB, voters *certificatetest.Voters, height uint64, value string, signerPositions ...int) fixedSource {
+	return newSourceOfTrees(t, voters, 5, height, value, signerPositions...)
+}
+
+func newSourceOfTrees(t testing.TB, voters *certificatetest.Voters, treeCount int, height uint64, value string, signerPositions ...int) fixedSource {
 	store, err := store.Open("", store.Options{FS: vfs.NewMem()})
 	requireNoError(t, err)
 	t.Cleanup(func() { store.Close() })
 	batch := store.NewBatch()
 	for number := range 200 {
-		batch.Tree(fmt.Sprint("tree", number%5), trie.Counted).Put(fmt.Appendf(nil, "%04d", number), trie.NewValue([]byte(value)))
+		batch.Tree(fmt.Sprint("tree", number%treeCount), trie.Counted).Put(fmt.Appendf(nil, "%04d", number), trie.NewValue([]byte(value)))
 	}
 	snapshot, err := batch.Commit()
 	requireNoError(t, err)
@@ -145,6 +149,7 @@ func TestFetchAcceptsOnlyTheCertifiedState(t *testing.T) {
 			return bytes.Replace(chunk, []byte("right"), []byte("wrong"), 1), nil
 		}),
 		"truncated chunks":             alterChunks(honest, func(_, chunk []byte) ([]byte, error) { return chunk[:len(chunk)/2], nil }),
+		"endless chunks":               alterChunks(honest, func(_, chunk []byte) ([]byte, error) { return bytes.Repeat(chunk, 1000), nil }),
 		"failure after the offer":      alterChunks(honest, func(_, _ []byte) ([]byte, error) { return nil, errors.New("connection reset") }),
 		"empty answers to all of them": func([]byte) ([]byte, error) { return nil, nil },
 	} {

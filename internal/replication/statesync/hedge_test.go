@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
 )
 
@@ -28,13 +29,13 @@ func measureChunkTransfer(t *testing.T, sourceCount int, waitForChunk func(ctx c
 			if err := waitForChunk(ctx, peer, bytes.Equal(request, encodeRequest(requestChunk, testHeight, offered.chunkRequests[0]))); err != nil {
 				return nil, err
 			}
-			return serveFrom(source)(request)
+			return serveFrom(leaderSource{source})(request)
 		}
-		importer, err := offered.newImporter(t.TempDir(), 0)
+		importer, err := offered.newImporter(t.TempDir(), store.Options{})
 		requireNoError(t, err)
 		defer importer.Close()
 		start := time.Now()
-		requireNoError(t, fetcher.fetchChunks(t.Context(), sources, offered, importer))
+		requireNoError(t, newPass(fetcher, sources, offered, importer).run(t.Context()))
 		duration = time.Since(start)
 		requireNoError(t, importer.Finish(offered.metadata.Encode()))
 	})
@@ -67,13 +68,10 @@ func TestIdleSourceSuppliesTheChunksOfPausedSources(t *testing.T) {
 
 func TestChunkThatArrivesTwiceCountsOnce(t *testing.T) {
 	t.Parallel()
-	tracker, storeCount := newChunkTracker(1), 0
+	tracker := newChunkTracker(1)
 	tracker.assignChunk(0, 0)
-	for _, result := range []error{context.Canceled, nil, nil} {
-		_ = tracker.storeChunkOnce(0, func() error { storeCount++; return result }) // storeCount shows the outcome.
-	}
-	if isAssigned := tracker.assignChunk(0, 1); storeCount != 2 || isAssigned {
-		t.Errorf("storeCount is %d and isAssigned is %t, expected 2 and false", storeCount, isAssigned)
+	if isFirst, isSecond, isAssigned := tracker.markStored(0), tracker.markStored(0), tracker.assignChunk(0, 1); !isFirst || isSecond || isAssigned {
+		t.Errorf("the copies count %t and %t, and isAssigned is %t; expected true, false and false", isFirst, isSecond, isAssigned)
 	}
 }
 

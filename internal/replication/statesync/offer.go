@@ -1,4 +1,4 @@
-// Package statesync copies a certified state into a new store, from peers or from a backup file.
+// Package statesync brings a store to a certified state: from peers, of which it fetches only the difference, or from a backup file.
 // It trusts no source: the certificate is verified from the genesis signers, the manifest against
 // the certified root, and each chunk against the manifest. No header commits to the log position, so
 // several voters must confirm it.
@@ -80,7 +80,7 @@ func (o *offer) getRequestHeight() uint64 {
 	return o.metadata.Position.Height
 }
 
-// newImporter takes the store.Options.CacheBytes with which the store will be opened, or 0 if that is not known.
-func (o *offer) newImporter(directory string, cacheBytes int64) (*store.Importer, error) {
-	return store.NewImporter(directory, store.Options{CacheBytes: cacheBytes}, o.root, o.manifest)
+// newImporter takes the CacheBytes with which the store will be opened, if that is known.
+func (o *offer) newImporter(directory string, options store.Options) (*store.Importer, error) {
+	return store.NewImporter(directory, options, o.root, o.manifest)
 }

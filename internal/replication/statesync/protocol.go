@@ -9,7 +9,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
 )
 
-// A request is its kind, a height as a uvarint, and for requestChunk the chunk's request. The
+// A request is its kind, a height as a uvarint, and for a listing or a chunk the store's request. The
 // relay's protocol version covers this format.
 const (
 	// requestHeight asks for the peer's newest certified height, as 8 big-endian bytes. The leader appends a byte.
@@ -17,7 +17,9 @@ const (
 	// requestRetain asks the peer to retain the state at a height and the log after it.
 	requestRetain
 	requestOffer
+	// The response to requestChunk or requestListing ends with a byte that is 1 if the peer leads.
 	requestChunk
+	requestListing
 	// requestPosition asks for the encoded consensus position of a height.
 	requestPosition
 )
@@ -66,7 +68,14 @@ func Serve(ctx context.Context, source Source, request []byte) ([]byte, error) {
 		return nil, err
 	case kind == requestOffer:
 		return retained.encodeOffer()
-	default:
-		return retained.View.AppendChunk(nil, chunkRequest)
 	}
+	appendResponse := retained.View.AppendChunk
+	if kind == requestListing {
+		appendResponse = retained.View.AppendListing
+	}
+	response, err := appendResponse(nil, chunkRequest)
+	if source.IsLeader() {
+		return append(response, 1), err
+	}
+	return append(response, 0), err
 }

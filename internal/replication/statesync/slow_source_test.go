@@ -138,9 +138,9 @@ func TestLeaderServesOneChunkAtATime(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNewLeaderServesConcurrentChunks(t *testing.T) {
+func TestNewLeaderServesOneChunkAtATime(t *testing.T) {
 	t.Parallel()
-	if fetchFromLeader(t, 1) {
-		t.Error("the leader served a sequence of chunks, expected the known issue")
+	if !fetchFromLeader(t, 1) {
+		t.Error("the new leader served concurrent chunks, expected a sequence")
 	}
 }

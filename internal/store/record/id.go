@@ -50,5 +50,5 @@ func CompareIDs(a, b []byte) int {
 	if bit < 0 || bit >= min(GetIDLabel(a).Bits, GetIDLabel(b).Bits) {
 		return 0
 	}
-	return 2*int(trie.GetBit(a, bit)) - 1
+	return 2*trie.GetBit(a, bit) - 1
 }

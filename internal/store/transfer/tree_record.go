@@ -20,7 +20,7 @@ func (t TreeRecord) Append(destination []byte) []byte {
 	return codec.AppendPrefixed(append(codec.AppendPrefixed(destination, t.Name), byte(t.Kind)), t.List)
 }
 
-// TreeListEnd, which starts like no TreeRecord, ends a list of them before the end of the input.
+// TreeListEnd ends a list of trees before the end of the input. No TreeRecord starts with it.
 const TreeListEnd = "\x01\x00"
 
 // ReadTreeRecords reads trees in name order until the end of the input or TreeListEnd.
