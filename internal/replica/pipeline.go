@@ -110,8 +110,8 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	r.pipeline.Store(nil)
 	p.machine.Close()
 	closeErr := p.certifier.Close()
-	// A last checkpoint spares the next start a replay.
-	p.checkpointer.close(ctx.Err() != nil)
+	// A last checkpoint spares the next start a replay, whose checkpoint would drop the progress of a state sync.
+	p.checkpointer.close(ctx.Err() != nil || errors.Is(err, consensus.ErrStateSyncRequired))
 	r.window.clear()
 	return errors.Join(err, closeErr)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // A state may be the only copy of an acknowledged write, even if it cannot be read now, and a peer may supply an
-// older one. So a state sync puts its result beside the original state, which is deleted once the replica serves.
+// older one. So a state sync that cannot work in place puts its result beside the original state, which is deleted once the replica serves.
 // Until then, the replica returns to the original if that opens with a greater height. Only a full disk ends this
 // earlier, and only if other replicas had all writes of the original.
 
@@ -116,14 +116,14 @@ func (r *Replica) returnToOriginal() error {
 	return r.paths.GetStateDirectory().DiscardReplacement()
 }
 
-// deleteOriginal deletes the state that a state sync has replaced, if any.
+// deleteOriginal deletes the state that a state sync has replaced, and the progress of an abandoned one.
 func (r *Replica) deleteOriginal() error {
 	directory := r.paths.GetStateDirectory()
 	versions, err := directory.ListVersions()
 	if err == nil && versions.HasReplacement {
 		err = directory.DeleteOriginal()
 	}
-	return errors.Join(err, r.paths.DeleteRenamedCopies())
+	return errors.Join(err, os.RemoveAll(r.paths.PartialState), r.paths.DeleteRenamedCopies())
 }
 
 // deleteStates makes room for a state sync.
