@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -71,11 +72,12 @@ func (r *Replica) runNode(ctx context.Context) error {
 		ListFastPeers: r.network.ListFastPeers, Directory: r.paths.Log, Self: r.config.Index, Send: r.faults.wrapSend(r.network.Send),
 		AlterTimestamp: r.faults.alterTimestamp, BuildPayload: r.builder.buildPayload, BlockInterval: time.Duration(r.settings.BlockInterval),
 		Retention: time.Duration(r.settings.LogRetention), OnStatus: r.setLeadership, Now: r.faults.readClock, Logger: r.logger,
-		Pacer:        &r.builder,
-		GetMinHeight: func() uint64 { return r.roster.Load().GetLastEpochEndHeight() },
-		LostVoters:   r.config.LostVoters,
-		ListSources:  r.listSyncSources,
-		Committed:    committed,
+		Pacer:         &r.builder,
+		GetMinHeight:  func() uint64 { return r.roster.Load().GetLastEpochEndHeight() },
+		LostVoters:    r.config.LostVoters,
+		ListSources:   r.listSyncSources,
+		Committed:     committed,
+		GetStateBytes: r.getStateBytes,
 	}
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position
@@ -96,6 +98,14 @@ func (r *Replica) runNode(ctx context.Context) error {
 	group.Go(func() error { return r.rosterFollower.run(ctx) })
 	group.Go(func() error { return r.followLog(ctx, node, store) })
 	return group.Wait()
+}
+
+// getStateBytes returns the size of the store's files. Only the checkpoints of a pipeline need it.
+func (r *Replica) getStateBytes() int64 {
+	if p := r.pipeline.Load(); p != nil {
+		return p.store.GetStatistics().DiskBytes
+	}
+	return math.MaxInt64
 }
 
 // Retire hands the leadership, if the replica has it, to another voter before a shutdown.

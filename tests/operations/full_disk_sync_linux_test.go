@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -42,6 +43,7 @@ func stopWithCorruptStateOnAFullDisk(t *testing.T) (f *fixture, paths checkpoint
 	}
 	f.requireAcknowledged(0, 1, firstNonVoter)
 	requireNoError(t, f.Stop())
+	corruptFiles(t, paths.State+"/checkpoint", 10) // So the sync cannot work in place.
 	// The deletion of this segment makes room for the log too.
 	segmentPath = filepath.Join(paths.State, "999999.segment")
 	requireNoError(t, errors.Join(os.WriteFile(segmentPath, make([]byte, 16<<20), 0o600), checkpoint.MarkCorrupt(paths.State)))
@@ -89,6 +91,7 @@ func TestFullDiskDeletesAReplacedStateAfterARestart(t *testing.T) {
 	}
 	f.requireAcknowledged(firstNonVoter)
 	requireNoError(t, f.Replicas[firstNonVoter].Stop())
+	corruptFiles(t, paths.State+"/checkpoint", 10) // So the sync cannot work in place.
 	f.mustWriteProfiles(1)
 	for index := range firstNonVoter {
 		f.waitForStatus(index, "has compacted its log", func(status api.Status) bool { return status.CheckpointHeight > f.session.Height()+20 })
@@ -110,4 +113,20 @@ func TestFullDiskDeletesAReplacedStateAfterARestart(t *testing.T) {
 	requireNoError(t, f.Replicas[firstNonVoter].Start())
 	f.waitForStatus(firstNonVoter, "serves", func(status api.Status) bool { return status.State == api.Serving })
 	f.requireAcknowledged(firstNonVoter)
+}
+
+func TestDamagedStateSyncsInPlaceWithoutRoomForASecond(t *testing.T) {
+	t.Parallel()
+	f, paths := startWithDataVolume(t, cluster.InitOptions{NonVoting: 1}, firstNonVoter)
+	for range 5 {
+		f.mustWriteProfiles(1000)
+	}
+	f.requireAcknowledged(firstNonVoter)
+	requireNoError(t, errors.Join(f.Replicas[firstNonVoter].Stop(), checkpoint.MarkCorrupt(paths.State)))
+	limitFreeSpace(t, paths.Data, 256<<10)
+	requireNoError(t, f.Replicas[firstNonVoter].Start())
+	f.requireAcknowledged(firstNonVoter)
+	if log := f.Replicas[firstNonVoter].ReadLogTail(); !strings.Contains(log, "in_place=true") || strings.Contains(log, "no space left") {
+		t.Errorf("the log is %s, expected a sync in place and no full disk", log)
+	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// compactedLimit is the number of consecutive peers without the needed
 	// entries after which a replica needs a state sync.
 	compactedLimit = 3
+	// minSourceSpeedup is how many times faster than the commits a source must send, or the next pages come from another.
+	minSourceSpeedup = 2
 )
 
 // catchUp fetches committed entries from peers, so that replicas which lag or
@@ -36,16 +39,15 @@ type catchUp struct {
 	lastAppend time.Duration
 	// sources are the peers to ask, in order. The first is asked until it fails.
 	sources []uint32
-	// isWaiting means that a request to sources[0] was sent at lastRequest, and has until deadline.
-	isWaiting             bool
+	stream  fetchStream
+	limits  fetchLimits
+	// The first pending page has until deadline.
 	lastRequest, deadline time.Duration
-	limits                fetchLimits
-	// firstRequest is when the entries after requestedEntry were first requested. The latter is zero once they have arrived.
-	firstRequest   time.Duration
-	requestedEntry entryID
-	// requestTarget was the target at lastRequest.
-	requestTarget uint64
-	// isBehind means that sources[0] has more entries than it sent.
+	// firstRequest is when the entries after stream.last were first requested, or 0 if they have not been.
+	firstRequest time.Duration
+	// roundTrip is that of the last page.
+	roundTrip time.Duration
+	// isBehind means that the source of the last page has more entries.
 	isBehind       bool
 	compactedCount int
 	// hasReachedSource means that the last entries that arrived ended at their sender's commit index.
@@ -60,9 +62,9 @@ type catchUp struct {
 
 // Fetch is a peer's request for committed entries.
 type Fetch struct {
-	self     uint32
-	maxBytes int
-	response message
+	self                uint32
+	skipBytes, maxBytes int
+	response            message
 }
 
 // GetIndex returns the index after which the peer needs entries.
@@ -72,18 +74,23 @@ func (f Fetch) GetIndex() uint64 {
 
 // BuildResponse reads the requested entries. It may run on any goroutine.
 func (f Fetch) BuildResponse(log *raftlog.Log) (relay.Message, error) {
-	var err error
-	f.response.entries, err = log.Read(f.response.entry.Index, f.response.senderCommit, f.maxBytes)
-	if errors.Is(err, raftlog.ErrCompacted) {
-		f.response.reject, err = true, nil
+	response := &f.response
+	previous, excessBytes, err := log.Skip(raftlog.Base{Index: response.entry.Index, Term: response.entry.Term}, response.senderCommit, f.skipBytes)
+	if err == nil {
+		response.entry = entryID{Term: previous.Term, Index: previous.Index}
+		response.entries, err = log.Read(previous.Index, response.senderCommit, f.maxBytes-excessBytes)
 	}
-	return f.response.encode(f.self), err
+	if errors.Is(err, raftlog.ErrCompacted) {
+		response.reject, err = true, nil
+	}
+	return response.encode(f.self), err
 }
 
 func (c *Core) acceptFetch(m *message) {
-	c.output.Fetches = append(c.output.Fetches, Fetch{self: c.config.Self, maxBytes: int(min(m.commit, fetchBytes)), response: message{
-		kind: kindEntries, peer: m.peer, term: c.position.CommitTerm, entry: m.entry, senderCommit: c.position.Index,
-	}})
+	c.output.Fetches = append(c.output.Fetches, Fetch{
+		self: c.config.Self, skipBytes: int(min(m.rejectHint, maxWindowBytes)), maxBytes: int(min(m.commit, fetchBytes)),
+		response: message{kind: kindEntries, peer: m.peer, term: c.position.CommitTerm, entry: m.entry, rejectHint: m.rejectHint, senderCommit: c.position.Index},
+	})
 }
 
 // NeedsStateSync reports whether the log can continue only after a Restore.
@@ -103,8 +110,8 @@ func (c *Core) tickCatchUp() {
 	if c.position.Index >= u.sampledTarget {
 		u.sampledTarget, u.sampleTime = u.target, now
 	}
-	if u.isWaiting && now >= u.deadline {
-		u.isWaiting, u.sources = false, u.sources[1:]
+	if len(u.stream.pending) > 0 && now >= u.deadline {
+		u.abandonStream()
 	}
 	isLagging := c.position.Index < u.target &&
 		(c.recovery.isJoining || now >= u.sampleTime+lagTimeout || u.target > c.position.Index+windowEntries/2)
@@ -112,21 +119,46 @@ func (c *Core) tickCatchUp() {
 	if c.NeedsStateSync() {
 		isLagging = isLagging && now >= u.lastRequest+pollInterval
 	}
-	if isLagging || isPolling {
-		c.requestEntries()
+	if (isLagging || isPolling) && len(u.stream.pending) == 0 && !u.isBehind && c.disk.state.Commit <= c.position.Index {
+		if u.stream.last != c.position.getEntryID() {
+			u.firstRequest = 0
+		}
+		u.stream = fetchStream{last: c.position.getEntryID()}
+		c.requestPage()
 	}
 }
 
-// continueCatchUp requests more entries as soon as the last ones are durable.
+// abandonStream gives up the pending pages, and the source of the first.
+func (u *catchUp) abandonStream() {
+	u.dropSource(u.stream.pending[0].peer)
+	u.stream, u.isBehind = fetchStream{last: u.stream.last}, false
+}
+
+func (u *catchUp) dropSource(peer uint32) {
+	if len(u.sources) > 0 && u.sources[0] == peer {
+		u.sources = u.sources[1:]
+	}
+}
+
+// continueCatchUp keeps the window full while the disk keeps up. The requests of a window are spread over half a round trip,
+// because the relay delivers pages that leave together in one packet.
 func (c *Core) continueCatchUp() {
-	if c.catchUp.isBehind && c.raft.node != nil && !c.raft.isLeader {
-		c.requestEntries()
+	u := &c.catchUp
+	if !u.isBehind || c.raft.node == nil || c.raft.isLeader {
+		return
+	}
+	pendingCount, spacing := len(u.stream.pending), u.roundTrip/(2*maxPageCount)
+	if pendingCount == 0 && u.stream.last.Index != c.disk.state.Commit {
+		// The leader's appends have overtaken the stream, or the library has restarted.
+		u.isBehind = false
+	} else if pendingCount < u.limits.getPageCount() && c.disk.pendingBytes < u.limits.getPageBytes() && (pendingCount == 0 || c.now.Monotonic >= u.lastRequest+spacing) {
+		c.requestPage()
 	}
 }
 
-func (c *Core) requestEntries() {
+func (c *Core) requestPage() {
 	u := &c.catchUp
-	if u.isWaiting || c.disk.state.Commit > c.position.Index || c.isWaitingForClock() {
+	if c.isWaitingForClock() {
 		return
 	}
 	if len(u.sources) == 0 {
@@ -134,13 +166,16 @@ func (c *Core) requestEntries() {
 			u.sources = slices.Concat(u.syncSources, u.sources)
 		}
 	}
-	if len(u.sources) > 0 {
-		u.isWaiting, u.isBehind, u.lastRequest, u.requestTarget = true, false, c.now.Monotonic, u.target
-		if u.deadline = u.lastRequest + u.limits.getTimeout(); u.requestedEntry != c.position.getEntryID() {
-			u.requestedEntry, u.firstRequest = c.position.getEntryID(), u.lastRequest
-		}
-		c.send(&message{kind: kindFetch, peer: u.sources[0], entry: u.requestedEntry, commit: uint64(u.limits.getMaxBytes())})
+	if len(u.sources) == 0 {
+		return
 	}
+	u.lastRequest = c.now.Monotonic
+	page := pendingPage{peer: u.sources[0], time: u.lastRequest, target: u.target}
+	if len(u.stream.pending) == 0 {
+		u.firstRequest = cmp.Or(u.firstRequest, u.lastRequest)
+		page.time, u.deadline = u.firstRequest, u.lastRequest+u.limits.getTimeout()
+	}
+	c.send(u.stream.addRequest(page, &u.limits))
 }
 
 // chooseSources returns a few random followers, then the leader. It prefers those that are known to answer,
@@ -173,6 +208,24 @@ func (c *Core) chooseSources() []uint32 {
 }
 
 func (c *Core) handleEntries(m *message) {
+	stream := &c.catchUp.stream
+	if len(m.entries) == 0 && (m.rejectHint > 0 || m.entry.Index < stream.last.Index) {
+		// Either no entry starts in the page, or another source must send it.
+		if m.reject && stream.cancelPages(m.peer) {
+			c.catchUp.dropSource(m.peer)
+		}
+		return
+	}
+	if len(m.entries) > 0 && m.entry.Index > stream.last.Index && len(stream.pending) > 1 && len(stream.early) < maxPageCount {
+		stream.early = append(stream.early, *m)
+		return
+	}
+	for page, isFound := *m, true; isFound; page, isFound = stream.takeEarly() {
+		c.handlePage(&page)
+	}
+}
+
+func (c *Core) handlePage(m *message) {
 	u := &c.catchUp
 	// An append would end the campaign, although the log already has these entries.
 	if view, count := c.getElectionView(), len(m.entries); count > 0 && c.election.IsCampaigning(&view) && !c.disk.last.Precedes(getEntryID(m.entries[count-1])) {
@@ -186,30 +239,62 @@ func (c *Core) handleEntries(m *message) {
 		}
 		u.syncSources = slices.DeleteFunc(u.syncSources, func(source uint32) bool { return source == m.peer })
 	}
-	isRequested, isLast := m.entry == u.requestedEntry, m.entry.Index+uint64(len(m.entries)) >= m.senderCommit
-	if isRequested && len(m.entries) > 0 {
-		u.limits.addResponse(m, isLast, c.now.Monotonic-u.firstRequest)
-		u.requestedEntry = entryID{}
+	isLast := m.entry.Index+uint64(len(m.entries)) >= m.senderCommit
+	// The entries continue the stream also if an earlier source sent them. A late copy of earlier entries does not.
+	switch pending := u.stream.pending; {
+	case m.entry != u.stream.last:
+	case len(m.entries) > 0:
+		u.addPage(m, isLast, c.now.Monotonic)
+	case len(pending) == 0 || pending[0].peer != m.peer:
+	case m.reject || isLast:
+		u.abandonStream()
+	default: // The first block is ahead of the clock.
+		u.stream, u.isBehind = fetchStream{last: u.stream.last}, false
 	}
-	// The entries end the wait also if an earlier source sent them. A late copy of earlier entries does not.
-	isAwaited := u.isWaiting && isRequested && (m.peer == u.sources[0] || len(m.entries) > 0)
 	for len(m.entries) > 0 && m.entry.Index < status.GetCommit() {
 		m.entry, m.entries = getEntryID(m.entries[0]), m.entries[1:]
 	}
-	if isAwaited {
-		u.isWaiting = false
-		u.isBehind = len(m.entries) > 0 && !isLast
-		isTooSlow := u.isBehind && uint64(len(m.entries)) <= u.target-u.requestTarget
-		if m.reject || m.senderCommit <= m.entry.Index || isTooSlow {
-			u.sources = u.sources[1:]
-		}
-	}
 	u.target = max(u.target, m.senderCommit)
-	if len(m.entries) > 0 && status.RaftState != raft.StateLeader {
+	if len(m.entries) > 0 && m.entry.Index <= max(status.GetCommit(), c.disk.last.Index) && status.RaftState != raft.StateLeader {
 		if u.compactedCount, u.hasReachedSource = 0, isLast; isLast {
 			u.syncSources = nil
 		}
 		c.appendCommitted(max(m.term, status.GetTerm()), m.entry, m.entries)
+	}
+}
+
+// addPage advances the stream by response, and adapts the limits and the source. A short last page ends the catch-up.
+func (u *catchUp) addPage(response *message, isLast bool, now time.Duration) {
+	byteCount, ended := u.stream.addPage(response)
+	if len(ended) == 0 && u.firstRequest != 0 && u.limits.getPageCount() == 1 { // It has arrived after its timeout.
+		u.limits.addWindow(now-u.firstRequest, response.roundTrip)
+	}
+	u.isBehind, u.roundTrip, u.firstRequest = !isLast, response.roundTrip, 0
+	for _, page := range ended {
+		if page.filledWindowBytes == u.limits.getWindowBytes() {
+			u.limits.addWindow(now-page.time, response.roundTrip)
+		}
+	}
+	if isLast {
+		u.stream = fetchStream{last: u.stream.last}
+		if byteCount < initialWindowBytes {
+			u.limits = fetchLimits{}
+		}
+	} else if len(ended) > 0 {
+		u.checkSource(ended[0])
+	}
+	u.deadline = now + u.limits.getTimeout()
+}
+
+// checkSource replaces the source of page if the stream has gained too little on the commits since its request. The
+// last source is the leader, which gets its turn only if the stream loses ground.
+func (u *catchUp) checkSource(page pendingPage) {
+	entryCount, commitCount := u.stream.last.Index-page.lastIndex, u.target-page.target
+	if entryCount >= minSourceSpeedup*commitCount || len(u.sources) == 0 || u.sources[0] != page.peer {
+		return
+	}
+	if u.sources = u.sources[1:]; len(u.sources) == 1 && entryCount > commitCount {
+		u.sources = nil
 	}
 }
 

@@ -403,8 +403,8 @@ func TestCatchUpLeavesASourceThatIsSlowerThanTheWrites(t *testing.T) {
 	}
 }
 
-func TestKnownIssueCatchUpKeepsASourceThatIsBarelyFasterThanTheWrites(t *testing.T) {
-	if !keepsSource(t, 11, 10) {
-		t.Error("the source was replaced, expected the known issue")
+func TestCatchUpLeavesASourceThatIsBarelyFasterThanTheWrites(t *testing.T) {
+	if keepsSource(t, 11, 10) {
+		t.Error("the source was kept, expected another one")
 	}
 }

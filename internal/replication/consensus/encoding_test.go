@@ -86,3 +86,18 @@ func TestRetentionKeepsHeldEntriesForABoundedTime(t *testing.T) {
 		t.Fatalf("base after the release is %d, expected %d", actual, 2*limit-1)
 	}
 }
+
+// Each checkpoint has the index of its minute, and the state is as large as the log of retainedMinutes.
+func TestRetentionFollowsTheSizeOfTheState(t *testing.T) {
+	for retainedMinutes, expected := range map[uint64]uint64{0: 1, 60: 60, 150: 90} {
+		retention, base := NewRetention(DefaultRetention), raftlog.Base{}
+		const lastMinute = 200
+		for minute := uint64(1); minute <= lastMinute; minute++ {
+			retention.tailIndex = minute - min(retainedMinutes, minute)
+			base, _ = retention.AddCheckpoint(Position{Index: minute, Timestamp: int64(minute) * time.Minute.Microseconds()}, base)
+		}
+		if actual := lastMinute - base.Index; actual != expected {
+			t.Errorf("a state of %d minutes of log keeps %d minutes, expected %d", retainedMinutes, actual, expected)
+		}
+	}
+}

@@ -3,38 +3,40 @@ package consensus
 import "time"
 
 const (
-	// initialFetchBytes and fetchBytes bound the size at which a response to a fetch ends.
-	initialFetchBytes, fetchBytes = 256 << 10, 2 << 20
-	// fetchTimeout is the least time that a replica waits before it asks another peer.
+	// initialWindowBytes and maxWindowBytes bound the entries that a catch-up has requested and not received.
+	initialWindowBytes, maxWindowBytes = 256 << 10, 8 << 20
+	// maxPageCount is the number of fetches that share a large window.
+	maxPageCount = 4
+	// fetchBytes bounds the size at which a response to a fetch ends.
+	fetchBytes = maxWindowBytes / maxPageCount
+	// fetchTimeout is the least time that a replica waits for a page before it asks another peer.
 	// A response that arrives later is still used.
 	fetchTimeout = 600 * time.Millisecond
 )
 
-// fetchLimits fits the size and the timeout of the fetches of one catch-up to the link. Nothing cancels a response,
+// fetchLimits fits the window and the timeout of one catch-up to the link. Nothing cancels a response,
 // so each timeout on a narrow link adds a copy that delays the others. Its zero value is the start of a catch-up.
 type fetchLimits struct {
-	maxBytes int
-	timeout  time.Duration
+	windowBytes int
+	timeout     time.Duration
 }
 
-func (l *fetchLimits) getMaxBytes() int { return max(l.maxBytes, initialFetchBytes) }
+func (l *fetchLimits) getWindowBytes() int { return max(l.windowBytes, initialWindowBytes) }
 
+func (l *fetchLimits) getPageCount() int {
+	return min(l.getWindowBytes()/initialWindowBytes, maxPageCount)
+}
+
+func (l *fetchLimits) getPageBytes() int { return l.getWindowBytes() / l.getPageCount() }
+
+// getTimeout returns how long the next page may take, from its request or from the previous page.
 func (l *fetchLimits) getTimeout() time.Duration { return max(l.timeout, fetchTimeout) }
 
-// addResponse takes the time from the first request of some entries to their arrival. That includes the waits for
-// dead peers, and so the timeout at most doubles. A short response with the sender's last entry ends the catch-up.
-func (l *fetchLimits) addResponse(response *message, isLast bool, duration time.Duration) {
-	byteCount := 0
-	for _, entry := range response.entries {
-		byteCount += len(entry.GetData())
+// addWindow takes the time from the first request of the page that filled the window to its arrival. That includes the waits
+// for dead peers, and so the timeout at most doubles.
+func (l *fetchLimits) addWindow(duration, roundTrip time.Duration) {
+	if duration < fetchTimeout+5*roundTrip && l.windowBytes < maxWindowBytes {
+		l.windowBytes, duration = 2*l.getWindowBytes(), 2*duration
 	}
-	if isLast && byteCount < initialFetchBytes {
-		*l = fetchLimits{}
-		return
-	}
-	// The link is idle for one round trip of each fetch.
-	if duration < fetchTimeout+5*response.roundTrip && l.maxBytes < fetchBytes {
-		l.maxBytes, duration = 2*l.getMaxBytes(), 2*duration
-	}
-	l.timeout = min(max(3*duration, l.getTimeout()/2), 2*l.getTimeout())
+	l.timeout = min(max(roundTrip+3*duration/time.Duration(l.getPageCount()), l.getTimeout()/2), 2*l.getTimeout())
 }

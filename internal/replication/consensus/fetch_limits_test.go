@@ -9,9 +9,9 @@ import (
 func TestFetchTimeoutStaysShortOnANarrowLink(t *testing.T) {
 	for _, bytesPerSecond := range []time.Duration{250_000, 625_000, 2_000_000} {
 		var limits fetchLimits
-		getDuration := func() time.Duration { return time.Duration(limits.getMaxBytes()) * time.Second / bytesPerSecond }
+		getDuration := func() time.Duration { return time.Duration(limits.getPageBytes()) * time.Second / bytesPerSecond }
 		for range 10 {
-			limits.addResponse(&message{}, false, getDuration())
+			limits.addWindow(getDuration()*time.Duration(limits.getPageCount()), 0)
 		}
 		if timeout := limits.getTimeout(); timeout <= getDuration() || timeout > 6*fetchTimeout {
 			t.Errorf("at %d B/s, a fetch takes %v and has the timeout %v", bytesPerSecond, getDuration(), timeout)
@@ -21,12 +21,12 @@ func TestFetchTimeoutStaysShortOnANarrowLink(t *testing.T) {
 
 const distantRoundTrip = 300 * time.Millisecond
 
-// adaptToDistantLink returns the transfer time and the timeout of a fetch after ten responses at 800 KB/s.
+// adaptToDistantLink returns the transfer time of a window and the timeout after ten windows at 800 KB/s.
 func adaptToDistantLink() (transferTime, timeout time.Duration) {
 	var limits fetchLimits
 	for range 10 {
-		transferTime = time.Duration(limits.getMaxBytes()) * time.Second / 800_000
-		limits.addResponse(&message{roundTrip: distantRoundTrip}, false, distantRoundTrip+transferTime)
+		transferTime = time.Duration(limits.getWindowBytes()) * time.Second / 800_000
+		limits.addWindow(distantRoundTrip+transferTime, distantRoundTrip)
 	}
 	return transferTime, limits.getTimeout()
 }
@@ -37,8 +37,8 @@ func TestFetchesKeepADistantLinkBusy(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDistantReplicaWaitsLongForADeadSource(t *testing.T) {
-	if _, timeout := adaptToDistantLink(); timeout <= 3*time.Second {
-		t.Errorf("the timeout is %v, expected the known issue", timeout)
+func TestDistantReplicaLeavesADeadSourceInTime(t *testing.T) {
+	if _, timeout := adaptToDistantLink(); timeout > 3*time.Second {
+		t.Errorf("the timeout is %v, expected at most 3s", timeout)
 	}
 }

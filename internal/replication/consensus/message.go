@@ -34,9 +34,9 @@ const (
 	// A leader adds its last index in commit. A replica without a Raft id only sets reject.
 	kindQuery
 	kindAnswer
-	// kindFetch asks for the committed entries after entry, up to a size of commit bytes. kindEntries
-	// repeats entry and gives them with the sender's term, or sets reject if
-	// they are compacted.
+	// kindFetch asks for the committed entries that start in a page of commit bytes, rejectHint bytes after entry.
+	// kindEntries repeats rejectHint, and gives them with the entry before them and the sender's term. It repeats entry
+	// and sets reject if they are compacted.
 	kindFetch
 	kindEntries
 	// kindJoin asks the leader to replace fromIncarnation, and gives a token.

@@ -59,6 +59,8 @@ type Config struct {
 	BlockInterval time.Duration
 	// Retention defaults to DefaultRetention.
 	Retention time.Duration
+	// GetStateBytes, if not nil, returns the size of the application's state, which limits that of the retained log.
+	GetStateBytes func() int64
 	// Now is the wall clock. It defaults to time.Now.
 	Now func() time.Time
 	// AlterTimestamp is CoreConfig.AlterTimestamp.
@@ -242,11 +244,16 @@ func (n *Node) Retire(ctx context.Context) {
 }
 
 // ReportCheckpoint says that the application's state at position is durable.
-// The log is compacted up to a checkpoint that is Config.Retention older.
+// The log is compacted up to a checkpoint that is Config.Retention older, or that the state's size allows.
 func (n *Node) ReportCheckpoint(position Position) {
-	current := n.log.GetBase()
+	current, tailIndex := n.log.GetBase(), uint64(0)
+	if n.config.GetStateBytes != nil {
+		// The replay of a larger log would fetch more than a whole state sync.
+		tailIndex = n.log.FindTail(max(n.config.GetStateBytes(), minRetainedBytes))
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.retention.tailIndex = tailIndex
 	if base, isDue := n.retention.AddCheckpoint(position, current); isDue {
 		n.requestCompaction(base)
 	}

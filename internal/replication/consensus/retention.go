@@ -9,20 +9,24 @@ import (
 
 const (
 	// DefaultRetention is how much of the log before the newest checkpoint
-	// stays available to lagging peers, in block time.
-	DefaultRetention = time.Minute
+	// stays available to lagging peers, in block time, unless that exceeds the size of the state.
+	DefaultRetention = 90 * time.Minute
+	// minRetention and minRetainedBytes stay however small the state is. A state sync has a fixed cost too.
+	minRetention, minRetainedBytes = time.Minute, 64 << 20
 	// MaxRetention bounds what holds can retain, in block time, so that
 	// deleted content leaves the log within a known time.
 	MaxRetention = 6 * time.Hour
 	// fetchHoldTime is how long a peer's fetch retains the entries after it.
 	fetchHoldTime = 10 * time.Second
-	// compactionsPerRetention bounds the compactions within one retention.
+	// compactionsPerRetention bounds the compactions within minRetention, or within a shorter retention.
 	compactionsPerRetention = 4
 )
 
 // Retention chooses where to compact the log. It is not safe for concurrent use.
 type Retention struct {
 	duration time.Duration
+	// tailIndex is the entry after which the log is no larger than the state.
+	tailIndex uint64
 	// nextCompaction is a block timestamp.
 	nextCompaction int64
 	// checkpoints are the candidates for the next base, oldest first.
@@ -44,6 +48,11 @@ func NewRetention(duration time.Duration) *Retention {
 	return &Retention{duration: duration, holds: map[*hold]struct{}{}, fetches: map[uint32]hold{}}
 }
 
+// getInterval returns the block time between two compactions, in microseconds.
+func (r *Retention) getInterval() int64 {
+	return min(r.duration, minRetention).Microseconds() / compactionsPerRetention
+}
+
 // AddHold retains the entries after position until release is called.
 func (r *Retention) AddHold(position Position) (release func()) {
 	added := &hold{index: position.Index}
@@ -58,14 +67,14 @@ func (r *Retention) AddFetch(fetch Fetch, committed Position) {
 
 // AddCheckpoint records a durable checkpoint. It returns the argument for
 // raftlog.Log.Compact, which is current if every entry must stay. It returns
-// false within a quarter of the retention after the last true, because each
+// false within getInterval after the last true, because each
 // compaction delays the log's writes by three syncs.
 func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlog.Base, bool) {
 	r.checkpoints = append(r.checkpoints, newest)
 	if newest.Timestamp < r.nextCompaction {
 		return current, false
 	}
-	r.nextCompaction = newest.Timestamp + r.duration.Microseconds()/compactionsPerRetention
+	r.nextCompaction = newest.Timestamp + r.getInterval()
 	return r.chooseBase(newest, current), true
 }
 
@@ -92,7 +101,8 @@ func (r *Retention) chooseBase(newest Position, current raftlog.Base) raftlog.Ba
 	}
 	for index, checkpoint := range slices.Backward(r.checkpoints) {
 		age := newest.Timestamp - checkpoint.Timestamp
-		if age >= MaxRetention.Microseconds() || (age >= r.duration.Microseconds() && checkpoint.Index <= held) {
+		isExpired := age >= r.duration.Microseconds() || age >= minRetention.Microseconds() && checkpoint.Index <= r.tailIndex
+		if age >= MaxRetention.Microseconds() || isExpired && checkpoint.Index <= held {
 			r.checkpoints = r.checkpoints[index+1:]
 			return checkpoint.toBase()
 		}

@@ -34,7 +34,7 @@ func (n *Node) resumeRetention(ctx context.Context) error {
 				return err
 			}
 			if applied.isBlock() && cursor.Timestamp >= due && cursor.Index < checkpoint.Index {
-				positions, due = append(positions, cursor), cursor.Timestamp+n.config.Retention.Microseconds()/compactionsPerRetention
+				positions, due = append(positions, cursor), cursor.Timestamp+n.retention.getInterval()
 			}
 		}
 	}

@@ -119,6 +119,9 @@ func (f *Fetcher) fetchTarget(ctx context.Context, directory string, peers []uin
 	if err == nil {
 		err = importer.Finish(offered.metadata.Encode())
 	}
+	if errors.Is(err, store.ErrDiskFull) {
+		return errors.Join(err, importer.Abandon())
+	}
 	if err != nil {
 		return err
 	}

@@ -25,9 +25,11 @@ type Importer struct {
 	indexStream *segment.Stream
 	root        trie.Hash
 	plans       []transfer.Plan
-	// saved is the state that the directory had.
-	saved *indexlog.State
-	base  importBase
+	// saved is the state that the directory had, and savedSegments its segments.
+	saved          *indexlog.State
+	savedSegments  []segment.Info
+	reopenSegments func() (*segment.Set, error)
+	base           importBase
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -67,6 +69,7 @@ func NewImporter(directory string, options engine.Options, root trie.Hash, manif
 	i := &Importer{
 		segments: segments, limits: limits, leafLimits: limits.raiseLeafLimits(nil, transfer.SumTreeSizes(plans), options.CacheBytes), indexStream: segments.NewStream(),
 		root: root, plans: plans, saved: saved, base: importBase{segments: segments, state: indexlog.State{Trees: saved.Trees}},
+		savedSegments: segments.ListSealed(), reopenSegments: func() (*segment.Set, error) { return openSegments(directory, options) },
 		results: make([][]*indexlog.Partition, len(plans)), needsWholeChunk: make([]bool, len(plans)),
 	}
 	if len(saved.Progress) > 0 {
@@ -207,6 +210,25 @@ func (i *Importer) Finish(metadata []byte) error {
 		return err
 	}
 	return i.segments.Commit(state.Encode(), nil)
+}
+
+// Abandon is Close that also deletes what i has saved, to free a full disk.
+func (i *Importer) Abandon() error {
+	// The commit needs the space of the unsaved records.
+	if err := i.Close(); err != nil {
+		return err
+	}
+	segments, err := i.reopenSegments()
+	if err != nil {
+		return err
+	}
+	var added []uint32
+	for _, info := range segments.ListSealed() {
+		if !slices.ContainsFunc(i.savedSegments, func(saved segment.Info) bool { return saved.Number == info.Number }) {
+			added = append(added, info.Number)
+		}
+	}
+	return errors.Join(segments.Commit(i.saved.Encode(), added), segments.Close())
 }
 
 // Close releases the importer, and the files of what it has not saved. Call it in every case, and before Open.

@@ -183,6 +183,17 @@ func TestImportResumesWithTheMissingChunks(t *testing.T) {
 	f.checkImported(t)
 }
 
+func TestAbandonedImportLeavesTheFilesAsTheyWere(t *testing.T) {
+	t.Parallel()
+	f := newNumberedFixture(t, 2000)
+	expected, view := readFiles(t, f.options.FS), f.changeSource(t, 500)
+	importer := openImporter(t, f.options, view)
+	requireNoError(t, errors.Join(importer.FetchChunk(0, &viewSource{view: view}), importer.SaveProgress(), importer.Abandon()))
+	if actual := readFiles(t, f.options.FS); !maps.EqualFunc(actual, expected, bytes.Equal) {
+		t.Errorf("the %d files differ from the %d before the import", len(actual), len(expected))
+	}
+}
+
 func TestWrongListingOrChunkWritesNothing(t *testing.T) {
 	t.Parallel()
 	f := newNumberedFixture(t, 300)

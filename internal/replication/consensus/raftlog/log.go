@@ -122,9 +122,40 @@ func (l *Log) Read(after, last uint64, maxBytes int) ([]*raftpb.Entry, error) {
 			return nil, fmt.Errorf("read raft entry %d: %w", index+1, err)
 		}
 		entries = append(entries, &raftpb.Entry{Index: new(index + 1), Term: new(stored.term), Type: stored.kind.Enum(), Data: data})
-		maxBytes -= len(data) + frameBytes
+		maxBytes -= CountEntryBytes(len(data))
 	}
 	return entries, nil
+}
+
+// CountEntryBytes returns the size that Read, Skip and FindTail charge for an entry with dataBytes.
+func CountEntryBytes(dataBytes int) int { return dataBytes + frameBytes }
+
+// Skip returns the last entry that Read would for after.Index, last and byteCount, or after if there is none. excessBytes is
+// how far that entry ends beyond byteCount, or 0.
+func (l *Log) Skip(after Base, last uint64, byteCount int) (_ Base, excessBytes int, _ error) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	if after.Index < l.base.Index {
+		return after, 0, fmt.Errorf("%w: requested index %d, first index %d", ErrCompacted, after.Index+1, l.base.Index+1)
+	}
+	for byteCount > 0 && after.Index < min(last, l.getLastIndex()) {
+		stored := l.locations[after.Index-l.base.Index]
+		after = Base{Index: after.Index + 1, Term: stored.term}
+		byteCount -= CountEntryBytes(stored.length)
+	}
+	return after, max(-byteCount, 0), nil
+}
+
+// FindTail returns the lowest index after which the entries have at most maxBytes.
+func (l *Log) FindTail(maxBytes int64) uint64 {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for index, stored := range slices.Backward(l.locations) {
+		if maxBytes -= int64(CountEntryBytes(stored.length)); maxBytes < 0 {
+			return l.base.Index + uint64(index) + 1
+		}
+	}
+	return l.base.Index
 }
 
 func (l *Log) readData(stored location) ([]byte, error) {

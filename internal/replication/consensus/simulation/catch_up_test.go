@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -72,18 +71,16 @@ func (c *cluster) delayLinksOf(m *machine, delay time.Duration) {
 	}
 }
 
-func TestKnownIssueWritesOutrunTheCatchUpOfADistantVoter(t *testing.T) {
+func TestCatchUpOfADistantVoterOutrunsTheWrites(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
 	t.Parallel()
-	if c := rejoinUnderHeavyWrites(t, 500*time.Millisecond); !errors.Is(c.violation, errNoProgress) {
-		t.Errorf("the violation is %v, expected the known issue", c.violation)
-	}
+	requireNoViolation(t, rejoinUnderHeavyWrites(t, 500*time.Millisecond))
 }
 
 // Any crash makes the quorum wait for the rest of the catch-up. That of its source adds the timeout of a fetch.
-func TestKnownIssueDeadSourceOfADistantVoterProlongsAnOutage(t *testing.T) {
+func TestDeadSourceOfADistantVoterProlongsAnOutageLittle(t *testing.T) {
 	t.Parallel()
 	const voterCount, bytesPerSecond = 4, 800_000
 	var gaps []time.Duration
@@ -104,7 +101,7 @@ func TestKnownIssueDeadSourceOfADistantVoterProlongsAnOutage(t *testing.T) {
 		requireNoViolation(t, c)
 	}
 	t.Logf("the times without a new root are %v", gaps)
-	if slices.Max(gaps)-slices.Min(gaps) <= 5*time.Second {
-		t.Error("no crash prolongs the outage by over 5s, expected the known issue")
+	if slices.Max(gaps)-slices.Min(gaps) > 5*time.Second {
+		t.Error("one crash prolongs the outage by over 5s, expected at most that")
 	}
 }
