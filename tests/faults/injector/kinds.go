@@ -18,7 +18,7 @@ func getInjectors() map[string]injectFunc {
 	injectors := map[string]injectFunc{"overload": injectOverload}
 	for _, group := range []map[string]injectFunc{
 		getProcessFaults(), getClockFaults(), getNetworkFaults(), getDiskFaults(), getLies(), getBlockTimeLies(), getMembershipFaults(), getHeavyClients(),
-		getMaintenanceFaults(), getStoreFaults(),
+		getMaintenanceFaults(), getStoreFaults(), getSyncFaults(),
 	} {
 		maps.Copy(injectors, group)
 	}
