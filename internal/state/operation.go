@@ -143,6 +143,10 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 			values[field.Number] = e.keepScratch(schema.AppendInt(e.scratch[:0], e.timestamp))
 		}
 	}
+	if len(c.PeriodFields) > 0 {
+		body = nil
+		c.SetPeriodValues(values)
+	}
 	if err := c.CheckChangedValues(values, storedValues); err != nil {
 		return &rejection{write.InvalidDocument, err}
 	}

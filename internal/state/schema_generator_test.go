@@ -13,11 +13,11 @@ import (
 type schemaGenerator struct {
 	*rand.Rand
 	collectionCount int
-	// hasVersion4Features adds the field blockTimeField, indexes with activity sets, imports and increments. The recorded roots of earlier rules have none.
+	// hasVersion4Features adds the field blockTimeField, period fields, indexes with activity sets, imports and increments. The recorded roots of earlier rules have none.
 	hasVersion4Features bool
 }
 
-const blockTimeField = "created_at"
+const blockTimeField, periodSeconds = "created_at", 2
 
 func drawElement[T any](random *rand.Rand, elements []T) *T {
 	if len(elements) == 0 {
@@ -32,6 +32,9 @@ func (g *schemaGenerator) drawFlag() bool { return g.IntN(2) == 0 }
 func (g *schemaGenerator) drawName(prefix string) string { return fmt.Sprint(prefix, g.IntN(5)) }
 
 func (g *schemaGenerator) drawField(definition *schema.Definition) schema.FieldDefinition {
+	if g.hasVersion4Features && g.IntN(6) == 0 {
+		return schema.FieldDefinition{Name: g.drawName("period"), Type: "timestamp", PeriodSeconds: periodSeconds}
+	}
 	switch g.IntN(5) {
 	case 0:
 		return schema.FieldDefinition{Name: g.drawName("number"), Type: "int", Min: new(int64(0)), Max: new(int64(40))}
@@ -56,7 +59,7 @@ func (g *schemaGenerator) addCollection(definition *schema.Definition, _ *schema
 	}
 	for range 4 {
 		field := g.drawField(definition)
-		if field.Optional = g.IntN(3) == 0; !slices.ContainsFunc(c.Fields, func(other schema.FieldDefinition) bool { return other.Name == field.Name }) {
+		if field.Optional = g.IntN(3) == 0 || field.PeriodSeconds != 0; !slices.ContainsFunc(c.Fields, func(other schema.FieldDefinition) bool { return other.Name == field.Name }) {
 			c.Fields = append(c.Fields, field)
 		}
 	}

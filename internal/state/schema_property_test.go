@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -60,8 +61,26 @@ func (h *changeHistory) drawDocumentWrite() drawnWrite {
 	if err != nil {
 		h.Fatal(err)
 	}
-	delete(content, blockTimeField) // TestRootEqualsNaiveRebuildAfterEachBlock models block times.
+	maps.DeleteFunc(content, isTime)
 	return drawnWrite{h.signWrite("admin", write.Operation{Kind: kind, Collection: c.Name, Key: document.Key, Body: document.Body}), c.Name, content, s.Hash == h.current.Public.Hash}
+}
+
+// isTime selects the fields that the cluster sets, which this model leaves out.
+func isTime(_ string, value any) bool {
+	_, isTime := value.(time.Time)
+	return isTime
+}
+
+// checkPeriods checks each period field of a stored document, which may predate it.
+func (h *changeHistory) checkPeriods(stored fields) {
+	for name, value := range stored {
+		if !strings.HasPrefix(name, "period") {
+			continue
+		}
+		if h.events["period"] = true; !stored[blockTimeField].(time.Time).Truncate(periodSeconds * time.Second).Equal(value.(time.Time)) {
+			h.Fatalf("height %d: %s is not the period of the block time in %v", h.height, name, stored)
+		}
+	}
 }
 
 func (h *changeHistory) drawIncrement(c *schema.Collection, s *schema.Schema) drawnWrite {
@@ -196,10 +215,11 @@ func (h *changeHistory) checkState() {
 			continue
 		}
 		record, err := public.Decode(document)
-		if err != nil || isFinished && string(h.encodeDocument(record.Collection, record.Fields).Body) != string(document.Body) {
+		if encoded, _ := public.Encode(record); err != nil || isFinished && string(encoded.Body) != string(document.Body) {
 			h.Fatalf("height %d: body %q has a dropped field, or the error %v", h.height, document.Body, err)
 		}
-		delete(record.Fields, blockTimeField)
+		h.checkPeriods(record.Fields)
+		maps.DeleteFunc(record.Fields, isTime)
 		actual[document.Collection][record.Fields["id"].(string)] = record.Fields
 	}
 	if fmt.Sprint(h.documents) != fmt.Sprint(actual) {
@@ -305,7 +325,7 @@ func TestSchemaChangesUnderWritesKeepTheFeaturesOfVersion4Exact(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
-	runChangeHistories(t, *seedCount/12, true, catalog.BuildActivitySets, write.Increment, write.OutOfRange)
+	runChangeHistories(t, *seedCount/12, true, catalog.BuildActivitySets, write.Increment, write.OutOfRange, "period")
 }
 
 func runChangeHistories(t *testing.T, historyCount int, hasVersion4Features bool, expectedEvents ...any) {

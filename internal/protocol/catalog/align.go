@@ -127,6 +127,7 @@ func alignFields(stored, next *schema.CollectionDefinition, active, proposed *sc
 				return nil, err
 			}
 			definition.Dropped, definition.Optional, definition.BlockTime, definition.References = true, true, false, ""
+			definition.PeriodSeconds = 0
 		default:
 			if err := checkRelaxed(field, changed, definition.BlockTime, next.Fields[changed.Number].BlockTime); err != nil {
 				return nil, fmt.Errorf("field %q: %w", field.Name, err)
@@ -159,6 +160,8 @@ func checkRelaxed(stored, next *schema.Field, hadBlockTime, hasBlockTime bool) e
 		return errors.New("it cannot become required, because stored documents may lack it")
 	case hasBlockTime && !hadBlockTime:
 		return errors.New("it cannot gain block_time, because stored values may be in the future")
+	case next.Period != 0 && next.Period != stored.Period:
+		return errors.New("it cannot gain or change period_seconds, because stored values would not conform; add a field with another name")
 	case next.MinBytes > stored.MinBytes:
 		return fmt.Errorf("min_bytes is %d, expected at most the current %d", next.MinBytes, stored.MinBytes)
 	case next.MaxBytes < stored.MaxBytes:

@@ -49,6 +49,9 @@ func FindVersion4Key(schemaJSON []byte) string {
 		for position := range collection.Indexes {
 			paths = append(paths, strictjson.JoinIndex(path, "indexes", position)+".activity_sets")
 		}
+		for position := range collection.Fields {
+			paths = append(paths, strictjson.JoinIndex(path, "fields", position)+".period_seconds")
+		}
 		for position := range collection.Write.Rules {
 			paths = append(paths, strictjson.JoinIndex(path+".write", "rules", position)+".immutable")
 		}

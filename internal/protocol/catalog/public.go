@@ -26,7 +26,8 @@ func clearPrivateKeys(definition *schema.Definition) {
 			definition.Collections[number].Indexes[position].ActivitySets = false
 		}
 		for position := range definition.Collections[number].Fields {
-			if field := &definition.Collections[number].Fields[position]; field.Dropped {
+			field := &definition.Collections[number].Fields[position]
+			if field.PeriodSeconds = 0; field.Dropped {
 				field.Dropped, write.Roles = false, append(write.Roles, schema.GetDropMarker(position))
 			}
 		}

@@ -40,6 +40,8 @@ type FieldDefinition struct {
 	Max *int64 `json:"max,omitempty"`
 	// BlockTime means that a live write gets the timestamp of its block in this field.
 	BlockTime bool `json:"block_time,omitempty"`
+	// PeriodSeconds means that each write sets this field to the block time field, rounded down to a multiple of it.
+	PeriodSeconds int `json:"period_seconds,omitempty"`
 	// References names the collection whose primary key this field holds.
 	References string `json:"references,omitempty"`
 	// Dropped is set by the cluster on the placeholder of a dropped field.

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -84,6 +85,8 @@ type Collection struct {
 	ImmutableFields []*Field
 	// BlockTimeField, if not nil, gets the block's timestamp in a live write. It is in the body.
 	BlockTimeField *Field
+	// PeriodFields lists the fields that have a Period. It is empty in a public schema.
+	PeriodFields []*Field
 
 	// Embedded lists the values that this collection's entries hold, in part order.
 	Embedded []*Embedded
@@ -114,6 +117,8 @@ type Field struct {
 	MinBytes, MaxBytes, MaxItems int
 	// Min and Max limit an int or a timestamp.
 	Min, Max int64
+	// Period, unless 0, means that the value is that of Collection.BlockTimeField, rounded down to a multiple of it.
+	Period time.Duration
 	// References, if not nil, has a primary key of one field. AppendComponent of this field's
 	// value is the target's primary key. The target may be absent.
 	References *Collection

@@ -70,7 +70,9 @@ func (c compiler) compileRule(collection *Collection, definition *RuleDefinition
 		if err != nil {
 			return err
 		}
-		if definition.Immutable {
+		if definition.Immutable && field.Period != 0 {
+			return fmt.Errorf("field %q cannot be immutable, because the cluster sets it", field.Name)
+		} else if definition.Immutable {
 			collection.ImmutableFields = append(collection.ImmutableFields, field)
 			return nil
 		}

@@ -304,3 +304,16 @@ test("concurrent increments of one session all apply, and a later put follows th
   await putRows(collection, { id: 1, total: 0 });
   await assert.rejects(delayed.send(), { reason: "superseded" });
 });
+
+test("the cluster sets a period field, whatever a row says", async () => {
+  const fields = [
+    { name: "id", type: "int" },
+    { name: "created_at", type: "timestamp", block_time: true },
+    { name: "hour", type: "timestamp", optional: true, period_seconds: 3600 },
+  ];
+  await changeSchema(({ collections }) => collections.push({ name: "events", fields, primary_key: ["id"] }));
+  await putRows("events", { id: 1 }, { id: 2, hour: "2020-01-01T00:00:00Z" });
+  const rows = await readRows("events");
+  assert.equal(rows.length, 2);
+  for (const { created_at, hour } of rows) assert.equal(hour, `${String(created_at).slice(0, 13)}:00:00Z`);
+});

@@ -1,0 +1,99 @@
+package state_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
+)
+
+const (
+	periodSchemaFormat = `{"version": 1, "drop": [%s], "collections": [{"name": "posts", "primary_key": ["id"], "write": {"owner_field": "owner"}, "fields": [
+		{"name": "id", "type": "string", "max_bytes": 8}, {"name": "owner", "type": "string", "max_bytes": 8},
+		{"name": "created_at", "type": "timestamp", "block_time": true}, {"name": "score", "type": "int", "optional": true} %s]}]}`
+	dayField = `, {"name": "day", "type": "timestamp", "optional": true, "period_seconds": 86400}`
+)
+
+func newPeriodFixture(t *testing.T, field string) *fixture {
+	f := newFixture(t, schematest.Parse(t, fmt.Sprintf(periodSchemaFormat, "", field)), state.Options{})
+	f.timestamp += (13 * time.Hour).Microseconds()
+	return f
+}
+
+func (f *fixture) checkDay(id, expected string) {
+	f.Helper()
+	if day, _ := f.readFields("posts", id)["day"].(time.Time); day.Format(time.RFC3339) != expected+"T00:00:00Z" {
+		f.Errorf("the day of %q is %v, expected %s", id, day, expected)
+	}
+}
+
+// newPublicPut encodes content as a client does, which does not know that the cluster sets a field.
+func (f *fixture) newPublicPut(content fields) write.Operation {
+	f.Helper()
+	document, err := f.loadCatalog().Public.Encode(schema.Record{Collection: "posts", Fields: content})
+	if err != nil {
+		f.Fatal(err)
+	}
+	return write.Operation{Kind: write.Put, Collection: "posts", Key: document.Key, Body: document.Body}
+}
+
+func TestPeriodFieldFollowsTheBlockTimeOfItsDocument(t *testing.T) {
+	t.Parallel()
+	const chosen = "2020-05-05T00:00:00Z"
+	f := newPeriodFixture(t, dayField)
+	f.expectStatus(write.Applied, "ann", f.newPublicPut(fields{"id": "a", "owner": "ann", "day": chosen, "created_at": chosen}))
+	f.checkDay("a", "2027-01-01")
+	f.timestamp += (48 * time.Hour).Microseconds()
+	for _, operation := range []write.Operation{
+		f.newPublicPut(fields{"id": "a", "owner": "ann"}), f.newUpdate("posts", fields{"id": "a", "day": chosen}),
+		f.newUpdate("posts", fields{"id": "a", "day": nil}), f.newIncrement(fields{"id": "a", "score": 1}),
+	} {
+		f.expectStatus(write.Applied, "ann", operation)
+		f.checkDay("a", "2027-01-01")
+	}
+	for createdAt, expected := range map[string]string{"1969-12-31T23:59:59.999999Z": "1969-12-31", "1970-01-01T00:00:00Z": "1970-01-01", "2024-03-01T01:00:00+02:00": "2024-02-29"} {
+		content := fields{"id": "old", "owner": "ann", "created_at": createdAt, "day": chosen}
+		f.expectStatus(write.Applied, "admin", asImport(f.newPublicPut(content)))
+		f.checkDay("old", expected)
+		if offline, err := f.loadCatalog().Declared.Encode(schema.Record{Collection: "posts", Fields: content}); string(offline.Body) != string(f.readBody("posts", "old")) {
+			t.Errorf("an offline import stores %q with the error %v, expected %q", offline.Body, err, f.readBody("posts", "old"))
+		}
+	}
+	if public := f.loadCatalog().Public; !catalog.IsPublic(public) || len(public.Collections[2].PeriodFields) > 0 {
+		t.Errorf("the public schema is %s, expected one that every client can parse", public.JSON)
+	}
+	f.checkRoot()
+}
+
+func TestPeriodFieldThroughSchemaChanges(t *testing.T) {
+	t.Parallel()
+	f := newPeriodFixture(t, "")
+	setSchema := func(expected write.Status, drop, field string) {
+		t.Helper()
+		f.expectStatus(expected, "admin", f.newSetSchemaText(fmt.Sprintf(periodSchemaFormat, drop, field)))
+	}
+	f.expectStatus(write.Applied, "ann", f.newPut("posts", fields{"id": "a", "owner": "ann"}))
+	f.timestamp += (48 * time.Hour).Microseconds()
+	setSchema(write.Applied, "", dayField)
+	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "a"}))
+	f.checkDay("a", "2027-01-01")
+	setSchema(write.InvalidSchema, "", `, {"name": "day", "type": "timestamp", "optional": true, "period_seconds": 3600}`)
+	setSchema(write.Applied, `"posts.day"`, "")
+	f.expectStatus(write.Applied, "ann", f.newPut("posts", fields{"id": "b", "owner": "ann"}))
+	setSchema(write.Applied, "", `, {"name": "day", "type": "timestamp", "optional": true}`)
+	setSchema(write.InvalidSchema, "", dayField)
+	f.finishJobs()
+	f.checkRoot()
+}
+
+func TestEarlierRulesRejectAPeriodField(t *testing.T) {
+	t.Parallel()
+	f := newPeriodFixture(t, "")
+	f.rules = state.RulesVersion3
+	f.expectStatus(write.InvalidSchema, "admin", f.newSetSchemaText(fmt.Sprintf(periodSchemaFormat, "", dayField)))
+}
