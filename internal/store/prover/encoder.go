@@ -21,7 +21,9 @@ func (p *Prover) AppendProof(destination []byte) ([]byte, error) {
 	if err := p.openDeferred(); err != nil {
 		return destination, err
 	}
-	p.propagateOpenings()
+	if p.propagateOpenings(); p.hasReadDisk {
+		p.prefetchOpened()
+	}
 	e := &p.encoder
 	e.prover = p
 	e.maxBytes = cmp.Or(p.MaxProofBytes, math.MaxInt)
@@ -145,6 +147,9 @@ func (e *proofEncoder) appendWholeSubtree(reference node.Reference, firstKey []b
 		}
 		inner := reference.GetInner()
 		left, right := inner.Children[0].Load(), inner.Children[1].Load()
+		if e.prover.hasReadDisk && right.GetType() == node.FragmentType {
+			prefetchFragment(right)
+		}
 		e.writer.AppendInner(labelBits, int(inner.Bit), firstKey, getOpenedType(left), getOpenedType(right))
 		labelBits = int(inner.Bit) + 1
 		if err := e.appendWholeSubtree(left, firstKey, parts, labelBits); err != nil {

@@ -71,4 +71,35 @@ func prefetchFullSkeleton(f *fragment.Fragment) {
 	slab.PrefetchRange(slab.GetAddress(f), fragment.CountSkeletonBytes(node.GetDefaultLimits().Fragment.EntryCount))
 }
 
+// maxPrefetchedFragmentBytes covers a full fragment of short entries.
+const maxPrefetchedFragmentBytes = 2560
+
+func prefetchFragment(reference node.Reference) {
+	f := fragment.Get(reference)
+	slab.PrefetchRange(slab.GetAddress(f), min(f.GetAllocatedBytes(), maxPrefetchedFragmentBytes))
+}
+
+// prefetchOpened loads what the encoder reads, whose misses would each wait for the one before. The reads have loaded all
+// of it once, but after a wait for the disk it is no longer in the cache of the current core. See journal/feed-cpu.md.
+func (s *openedSet) prefetchOpened() {
+	nodes := s.nodes[noNode+1:]
+	for index := range nodes {
+		s.prefetches.add(slab.Address(nodes[index].reference))
+		s.prefetches.flushBatch()
+	}
+	s.prefetches.flush()
+	for index := range nodes {
+		switch visited := &nodes[index]; {
+		case !visited.opening.opensLabel(int(visited.labelBits)):
+		case visited.reference.GetType() == node.FragmentType:
+			prefetchFragment(visited.reference)
+		case visited.reference.GetType() == node.InnerType:
+			// Of a node on one path, this is the child beside it.
+			s.prefetches.add(slab.Address(visited.reference.GetInner().Children[min(visited.children[0], 1)].Load()))
+			s.prefetches.flushBatch()
+		}
+	}
+	s.prefetches.flush()
+}
+
 func getAddress(data []byte) slab.Address { return slab.GetAddress(unsafe.SliceData(data)) }

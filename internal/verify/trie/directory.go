@@ -30,7 +30,7 @@ func NewDirectory(trees []TreeRoot) *Directory {
 	leaves := make([]staticNode, len(trees))
 	for index, tree := range directory.trees {
 		key := appendDirectoryKey(nil, tree.Name)
-		leaves[index] = staticNode{digest: Digest{Hash: hashDirectoryLeaf(key, tree.Kind, &tree.Digest)}, key: key, leafIndex: index}
+		leaves[index] = staticNode{digest: Digest{hashDirectoryLeaf(key, tree.Kind, &tree.Digest), Aggregate{Count: 1}}, key: key, leafIndex: index}
 	}
 	if len(leaves) > 0 {
 		directory.root = buildStaticTree(Plain, leaves)
@@ -58,9 +58,13 @@ func (d *Directory) AppendProof(destination []byte, writer *Writer, names []stri
 		writer.AppendRootType(emptyNode)
 		return writer.buffer, nil
 	}
+	paths := make([]namePath, 0, 16)
+	for _, name := range names {
+		paths = append(paths, d.findPath(name))
+	}
 	prover := staticProver{
 		opens: func(node *staticNode, knownBits int) bool {
-			return slices.ContainsFunc(names, func(name string) bool { return isNameInLabel(name, Label{node.key, knownBits}) })
+			return slices.ContainsFunc(paths, func(path namePath) bool { return path.opens(node, knownBits) })
 		},
 		appendLeaf: func(leaf *staticNode, knownBits int) error {
 			tree := &d.trees[leaf.leafIndex]
@@ -83,8 +87,27 @@ func appendDirectoryKey(destination []byte, name string) []byte {
 	return append(append(destination, name...), 0)
 }
 
-func isNameInLabel(name string, label Label) bool {
+// namePath says that a name starts with the labels of up to sharedBits bits on the path to a leaf, and with no other label.
+type namePath struct{ leafIndex, sharedBits int }
+
+// opens reports whether the name starts with the label of node, which has knownBits bits.
+func (p namePath) opens(node *staticNode, knownBits int) bool {
+	return uint64(p.leafIndex-node.leafIndex) < node.digest.Count && p.sharedBits >= knownBits
+}
+
+// findPath requires a directory that is not empty.
+func (d *Directory) findPath(name string) namePath {
 	var buffer [64]byte
-	bit := FindCritBit(appendDirectoryKey(buffer[:0], name), label.Key)
-	return bit < 0 || bit >= label.Bits
+	key, closest := appendDirectoryKey(buffer[:0], name), d.root
+	for closest.left != nil {
+		if closest.bit < 8*len(key) && GetBit(key, closest.bit) == 1 {
+			closest = closest.right
+		} else {
+			closest = closest.left
+		}
+	}
+	if bit := FindCritBit(key, closest.key); bit >= 0 {
+		return namePath{closest.leafIndex, bit}
+	}
+	return namePath{closest.leafIndex, 8 * len(key)}
 }
