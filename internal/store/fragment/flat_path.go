@@ -45,15 +45,16 @@ func (t *FlatTree) FindPath(key []byte) (entryIndex int, isValid bool) {
 	return current.start, len(path.steps) > 0 && len(path.steps) < MaxItemCount
 }
 
-// SchedulePath gives the hashes of the path to builder.Scheduler, after FindPath. value is that of the path's entry.
-func (t *FlatTree) SchedulePath(builder *Builder, value trie.Value) {
+// SchedulePath gives the hashes of the path to scheduler, after FindPath. value is that of the path's entry.
+func (t *FlatTree) SchedulePath(builder *Builder, scheduler *nodehash.Scheduler, value trie.Value) {
 	t.builder = builder
+	t.scheduler = scheduler
 	t.hashes = slices.Grow(t.hashes[:0], 2*len(t.Entries))[:2*len(t.Entries)]
 	path := &t.path
 	path.entryValue = value
 	key, _ := t.GetEntry(path.entryIndex)
 	digest := nodehash.Operand{Hash: &t.hashes[2*path.entryIndex], Aggregate: trie.GetLeafAggregate(builder.Kind, key)}
-	digest.Level = t.builder.Scheduler.AddEntry(digest.Hash, key, value)
+	digest.Level = t.scheduler.AddEntry(digest.Hash, key, value)
 	// A sparse owner makes scheduleHash use every known hash.
 	owner := flatFragment{isSparse: true}
 	for index := len(path.steps) - 1; index >= 0; index-- {
@@ -68,7 +69,7 @@ func (t *FlatTree) SchedulePath(builder *Builder, value trie.Value) {
 		}
 		digest.Hash = &t.hashes[2*split-1]
 		digest.Aggregate = trie.Aggregate{Count: left.Count + right.Count, Sum: left.Sum + right.Sum}
-		digest.Level = t.builder.Scheduler.AddInner(digest.Hash, t.Data[t.Entries[path.entryIndex].Offset:], step.bit, left, right)
+		digest.Level = t.scheduler.AddInner(digest.Hash, t.Data[t.Entries[path.entryIndex].Offset:], step.bit, left, right)
 	}
 	path.digest = digest
 }

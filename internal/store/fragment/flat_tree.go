@@ -31,7 +31,8 @@ type FlatTree struct {
 	Entries     []FlatEntry
 	GroupHashes []trie.Hash
 
-	builder *Builder
+	builder   *Builder
+	scheduler *nodehash.Scheduler
 	// children has those of each branch, and hashes those of the nodes that ComputeDigest has visited, by flatNode.
 	children  [][2]flatNode
 	hashes    []trie.Hash
@@ -119,15 +120,16 @@ func (t *FlatTree) linkBranches() {
 }
 
 // ComputeDigest returns the digest of the entries, with the settings of builder, which Build then uses too. It uses no known hash
-// unless builder.AllowsSparse.
-func (t *FlatTree) ComputeDigest(builder *Builder) trie.Digest {
+// unless builder.AllowsSparse. scheduler is apart from builder, so that a caller can choose one whose buffers are in the CPU cache.
+func (t *FlatTree) ComputeDigest(builder *Builder, scheduler *nodehash.Scheduler) trie.Digest {
 	t.builder = builder
+	t.scheduler = scheduler
 	t.linkBranches()
 	t.hashes = slices.Grow(t.hashes[:0], 2*len(t.Entries))[:2*len(t.Entries)]
 	t.fragments = t.fragments[:0]
 	var root nodehash.Operand
 	t.scheduleHash(t.root, nil, &root)
-	t.builder.Scheduler.Flush(builder.Kind)
+	t.scheduler.Flush(builder.Kind)
 	return trie.Digest{Hash: *root.Hash, Aggregate: root.Aggregate}
 }
 
@@ -150,7 +152,7 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 	if count == 1 {
 		key, value := t.GetEntry(s.start)
 		result.Sum = trie.GetLeafAggregate(b.Kind, key).Sum
-		result.Level = t.builder.Scheduler.AddEntry(result.Hash, key, value)
+		result.Level = t.scheduler.AddEntry(result.Hash, key, value)
 		return
 	}
 	var leftDigest, rightDigest nodehash.Operand
@@ -161,7 +163,7 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 		owner.hashMasks[0] |= uint64(left.node&1)<<((left.node.getIndex()-owner.start)&63) | uint64(right.node&1)<<((right.node.getIndex()-owner.start)&63)
 	}
 	result.Sum = leftDigest.Sum + rightDigest.Sum
-	result.Level = t.builder.Scheduler.AddInner(result.Hash, t.Data[first.Offset:], int(t.Entries[right.start].Bit), &leftDigest, &rightDigest)
+	result.Level = t.scheduler.AddInner(result.Hash, t.Data[first.Offset:], int(t.Entries[right.start].Bit), &leftDigest, &rightDigest)
 }
 
 func (t *FlatTree) scheduleFragment(s flatSpan, result *nodehash.Operand) {

@@ -9,13 +9,15 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/nodehash"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // Decoder turns a record and a delta into a leaf. Whatever they hold, it allocates little more than maxListBytes and a few
 // times the stub's leaf. The zero value is ready for use. It is not safe for concurrent use.
 type Decoder struct {
-	merger entryMerger
+	merger    entryMerger
+	scheduler nodehash.Scheduler
 	// list is the decompressed list.
 	list, label []byte
 
@@ -116,7 +118,7 @@ func (d *Decoder) expandList(list []byte) ([]byte, error) {
 }
 
 func (d *Decoder) checkDigest(stub *node.Stub, builder *fragment.Builder) error {
-	if actual, expected := d.merger.tree.ComputeDigest(builder), stub.GetDigest(); actual != expected {
+	if actual, expected := d.merger.tree.ComputeDigest(builder, &d.scheduler), stub.GetDigest(); actual != expected {
 		return fmt.Errorf("the entries have hash %x and aggregate %v, expected %x and %v", actual.Hash, actual.Aggregate, expected.Hash, expected.Aggregate)
 	}
 	return nil

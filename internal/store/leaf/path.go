@@ -26,9 +26,9 @@ type pendingPath struct {
 	tree fragment.FlatTree
 }
 
-// ResetPaths drops the pending paths. builder is the one that has their hashes.
+// ResetPaths drops the pending paths. builder is that of AddPath.
 func (d *PathDecoder) ResetPaths(builder *fragment.Builder) {
-	builder.Scheduler.Flush(builder.Kind)
+	d.decoder.scheduler.Flush(builder.Kind)
 	d.pendingCount = 0
 }
 
@@ -75,7 +75,7 @@ func (d *PathDecoder) schedulePath(stub *node.Stub, record, key []byte, builder 
 	}
 	value, err := m.expandValue(entryIndex)
 	if err == nil {
-		m.tree.SchedulePath(builder, value)
+		m.tree.SchedulePath(builder, &d.decoder.scheduler, value)
 	}
 	return err == nil, err
 }
@@ -84,8 +84,8 @@ func (d *PathDecoder) schedulePath(stub *node.Stub, record, key []byte, builder 
 // unless that has the digest of its stub.
 func (d *PathDecoder) BuildPath(index int, builder *fragment.Builder) (node.Reference, error) {
 	pending := &d.pending[index]
-	if builder.Scheduler.CountJobs() > 0 {
-		builder.Scheduler.Flush(builder.Kind)
+	if d.decoder.scheduler.CountJobs() > 0 {
+		d.decoder.scheduler.Flush(builder.Kind)
 	}
 	if actual, expected := pending.tree.GetPathDigest(), pending.stub.GetDigest(); actual != expected {
 		return 0, wrapLeafError(pending.stub, fmt.Errorf("the path has hash %x and aggregate %v, expected %x and %v", actual.Hash, actual.Aggregate, expected.Hash, expected.Aggregate))

@@ -14,9 +14,10 @@ import (
 const lookupGroupLength = 64
 
 // findEntries sets v.entries to the entry of each of keys, with a nil key for an absent one. It opens nothing, so it
-// records a path only for a key whose leaf is not cached.
+// records a path only for a key that needs a load.
 func (v *traversal) findEntries(root nodeIndex, keys [][]byte) error {
 	clear(v.entries)
+	clear(v.stubNodes)
 	v.entries = appendZeros(v.entries[:0], len(keys))
 	v.missingIndexes = v.missingIndexes[:0]
 	b := &v.bounds
@@ -24,13 +25,23 @@ func (v *traversal) findEntries(root nodeIndex, keys [][]byte) error {
 	for start := 0; start < len(keys); start += lookupGroupLength {
 		group := keys[start:min(start+lookupGroupLength, len(keys))]
 		references := v.descendCached(v.nodes[root].reference, group)
-		for index, reference := range references {
+		for _, reference := range references {
 			if reference.GetType() == node.StubType {
-				v.missingIndexes = append(v.missingIndexes, start+index)
-				b.addKeys(root, group[index:index+1], 0)
+				v.prefetches.add(slab.Address(reference) + cacheLineBytes)
 			}
 		}
+		v.prefetches.flush()
 		findItems(references, group, v.entries[start:])
+		for _, reference := range references {
+			if reference.GetType() == node.StubType {
+				prefetchPrunedLeaf(reference.GetStub().Pruned.Load())
+			}
+		}
+		for index, reference := range references {
+			if reference.GetType() == node.StubType && len(group[index]) > 0 && !v.searchStub(root, reference, group[index], &v.entries[start+index]) {
+				v.missingIndexes = append(v.missingIndexes, start+index)
+			}
+		}
 	}
 	if err := v.completeSearches(b); err != nil {
 		return err
@@ -41,11 +52,60 @@ func (v *traversal) findEntries(root nodeIndex, keys [][]byte) error {
 	return nil
 }
 
+// searchStub sets entry and reports true if the pruned leaf of the stub at which the descent of key has ended has the result. Otherwise it
+// adds a search to v.bounds.
+func (v *traversal) searchStub(root nodeIndex, reference node.Reference, key []byte, entry *trie.Leaf) (isEnded bool) {
+	stub, start := reference.GetStub(), root
+	isInside := compareKey(key, 8*len(key), stub.GetLabel(), stub.GetCount()).isInside
+	if isInside && (!v.precedesCommit || v.trees[0].canChangePath(stub, key)) {
+		if f, index := findInPrunedLeaf(stub.Pruned.Load(), key); f != nil {
+			if foundKey, value := f.GetEntry(index); bytes.Equal(foundKey, key) {
+				*entry = trie.Leaf{Key: foundKey, Value: value}
+			}
+			return true
+		}
+	}
+	if v.skipsIndex {
+		if start = v.visitStub(root, reference); v.loadsNeighbors && !isInside {
+			v.nodes[start].labelBits = countLabelBits(v.nodes[root].reference, stub)
+		}
+	}
+	v.bounds.add(key, 8*len(key), 0)
+	v.bounds.addDescent(start, 1)
+	return false
+}
+
+// countLabelBits returns the crit bit of the parent of stub plus 1, or 0 if stub is root.
+func countLabelBits(root node.Reference, stub *node.Stub) (labelBits uint16) {
+	for root.GetType() == node.InnerType {
+		inner := root.GetInner()
+		labelBits = inner.Bit + 1
+		root = inner.Children[getSide(stub.GetLabel().Key, int(inner.Bit), 0)].Load()
+	}
+	return labelBits
+}
+
+// visitStub returns the node of a stub below root, without the nodes between them, and so without its labelBits.
+func (v *traversal) visitStub(root nodeIndex, reference node.Reference) nodeIndex {
+	index, isVisited := v.stubNodes[reference]
+	if !isVisited {
+		if v.stubNodes == nil {
+			v.stubNodes = map[node.Reference]nodeIndex{}
+		}
+		index = nodeIndex(len(v.nodes))
+		v.nodes = append(v.nodes, visitedNode{reference: reference, parent: root})
+		v.stubNodes[reference] = index
+	}
+	return index
+}
+
 // lookupScratch holds the state of findEntries.
 type lookupScratch struct {
 	entries        []trie.Leaf
 	missingIndexes []int
-	references     [lookupGroupLength]node.Reference
+	// stubNodes has the results of visitStub.
+	stubNodes  map[node.Reference]nodeIndex
+	references [lookupGroupLength]node.Reference
 	// active holds the indexes of the descents that have not ended, and lines their next nodes.
 	active [lookupGroupLength]uint8
 	lines  [lookupGroupLength]slab.Address

@@ -3,6 +3,7 @@ package prover
 import (
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
 
 // A traversal never enters a pruned leaf, because a later read may need the whole leaf at the same node. A search that the pruned
@@ -100,5 +101,13 @@ func (s *openedSet) restoreStubs() {
 			visited.reference = deferred.stub
 			visited.children[0] = 0
 		}
+	}
+}
+
+// prefetchPrunedLeaf starts to load as much of pruned, which may be 0, as one path takes.
+func prefetchPrunedLeaf(pruned node.Reference) {
+	const pathBytes = 7 * cacheLineBytes
+	if pruned != 0 {
+		slab.PrefetchRange(slab.Address(pruned), pathBytes)
 	}
 }

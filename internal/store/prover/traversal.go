@@ -63,6 +63,8 @@ type traversal struct {
 	// precedesCommit makes a search load the whole leaf that its key is beside, which a commit needs to widen the label, or
 	// whose pruned leaf cannot take the change. The traversal then has one tree.
 	precedesCommit bool
+	// skipsIndex lets findEntries start a search at its stub. No later read of the traversal may need that leaf.
+	skipsIndex bool
 	// prunedLeaves holds those of the missing stubs.
 	prunedLeaves map[nodeIndex]node.Reference
 	// requests holds the stubs that the next call of loadRequested replaces.
@@ -102,6 +104,7 @@ func (v *traversal) reset() {
 	v.requests = v.requests[:0]
 	v.loadsNeighbors = false
 	v.precedesCommit = false
+	v.skipsIndex = false
 	clear(v.prunedLeaves)
 	// A server recovers from a panic, such as one between two stages, and reuses its prover.
 	v.descentCount, v.descending.count, v.stopped.count = 0, 0, 0

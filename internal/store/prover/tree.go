@@ -106,6 +106,7 @@ func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, err
 	}
 	v, root := t.startTraversal()
 	defer v.release()
+	v.skipsIndex = true
 	if err := v.findEntries(root, keys); err != nil {
 		return destination, err
 	}
@@ -115,8 +116,8 @@ func (t Tree) GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, err
 	return destination, nil
 }
 
-// prefetchKeyCount bounds the leaves that Prefetch holds at once.
-const prefetchKeyCount = 1024
+// prefetchKeyCount bounds the buffers of Prefetch. It exceeds the changes of one tree in a usual block, because each chunk waits for its reads.
+const prefetchKeyCount = 8192
 
 // Prefetch loads the leaves that a commit of keys will change, with concurrent disk reads. Those include a leaf beside
 // which a key branches off, such as one with a later timestamp than all of the leaf's.
@@ -128,17 +129,8 @@ func (t Tree) Prefetch(keys [][]byte) error {
 		v, root := t.startTraversal()
 		v.loadsNeighbors = true
 		v.precedesCommit = true
-		for group := range slices.Chunk(chunk, lookupGroupLength) {
-			references := v.descendCached(t.Root.Reference, group)
-			for index, reference := range references {
-				if reference.GetType() == node.StubType {
-					v.searches.addKeys(root, group[index:index+1], 0)
-				}
-			}
-			v.entries = appendZeros(v.entries[:0], len(group))
-			findItems(references, group, v.entries) // It marks the paths, which a leaf keeps if it is pruned before the commit.
-		}
-		err := v.completeSearches(&v.searches)
+		v.skipsIndex = true
+		err := v.findEntries(root, chunk) // It marks the paths, which a leaf keeps if it is pruned before the commit.
 		if v.release(); err != nil {
 			return err
 		}
