@@ -18,8 +18,8 @@ const (
 	streamProofBytes = 320
 	// bucketProofBytes is the proof of a bucket's leaf without its set.
 	bucketProofBytes = 12
-	// A server reads sets in batches that double from minSetBatchLength to maxSetBatchLength.
-	minSetBatchLength, maxSetBatchLength = 8, 256
+	// A server reads sets in batches that double up to maxSetBatchLength, so it loads about twice its budget at most.
+	maxSetBatchLength = 64
 	// filterBits is the number of leading bits of a fingerprint that index activityWalk.filter.
 	filterBits = 16
 )
@@ -167,7 +167,7 @@ func (s scan) getBucketRange() trie.Range {
 func (s scan) walkBuckets(limit int) (visited trie.Range, err error) {
 	w, visited := s.walk, s.getBucketRange()
 	s.keys = s.keys[:0]
-	for remaining, batchLength := visited, minSetBatchLength; ; batchLength = min(2*batchLength, maxSetBatchLength) {
+	for remaining, batchLength := visited, 1; ; batchLength = min(2*batchLength, maxSetBatchLength) {
 		if w.reader == s.reader {
 			batchLength = 1 // A proof ends with the last set that the walk needs.
 		}
@@ -279,7 +279,7 @@ func (s scan) proveWalk(buckets trie.Range) (err error) {
 	ranges := w.ranges
 	for _, group := range w.groups {
 		for _, keys := range ranges[:group.rangeCount] {
-			if s.allowsWitnesses && group.missingCount == 0 {
+			if s.allowsWitnesses && group.missingCount == 0 && !keys.IsEmpty() {
 				s.state.witnessed = append(s.state.witnessed, keys)
 			} else if s.entries, err = s.reader.Scan(s.entries[:0], s.index.Tree, keys, s.direction, group.limit, 0); err != nil {
 				return err
@@ -287,5 +287,6 @@ func (s scan) proveWalk(buckets trie.Range) (err error) {
 		}
 		ranges = ranges[group.rangeCount:]
 	}
+	slices.SortFunc(s.state.witnessed, func(a, b trie.Range) int { return bytes.Compare(a.Start, b.Start) })
 	return nil
 }

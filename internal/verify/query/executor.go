@@ -64,7 +64,7 @@ type nodeState struct {
 	entries    []trie.Entry
 	candidates []row
 	streams    []stream
-	// witnessed holds the ranges whose entries a server proves in the primary index, and spentBytes estimates the proof of its activity sets.
+	// witnessed holds the sorted, disjoint ranges whose entries a server proves in the primary index, and spentBytes estimates the proof of its activity sets.
 	witnessed  []trie.Range
 	spentBytes int
 }

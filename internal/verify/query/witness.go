@@ -58,6 +58,12 @@ func (w *activityWalk) findWitnesses(bucket activity.Bucket, element activity.El
 	return w.witnesses[start:end]
 }
 
+// isWitnessed reports whether a server proves the entry with this key in the primary index.
+func (n *nodeState) isWitnessed(key []byte) bool {
+	index, isStart := slices.BinarySearchFunc(n.witnessed, key, func(r trie.Range, key []byte) int { return bytes.Compare(r.Start, key) })
+	return isStart || index > 0 && n.witnessed[index-1].Contains(key)
+}
+
 // lookUpEntries appends the entry of each of Executor.keys, which exist in the index. The parts of a witness come from
 // the primary index, which has the same ones.
 func (s scan) lookUpEntries(destination []trie.Entry, parts trie.PartMask) (_ []trie.Entry, err error) {
@@ -70,8 +76,7 @@ func (s scan) lookUpEntries(destination []trie.Entry, parts trie.PartMask) (_ []
 	for _, key := range s.keys {
 		start := len(s.arena)
 		s.arena = s.index.AppendPrimaryKey(s.arena, key)
-		if primaryKey := s.getStored(start); isProof && proof.Reveals(primaryTree, primaryKey, parts) ||
-			slices.ContainsFunc(s.state.witnessed, func(r trie.Range) bool { return r.Contains(key) }) {
+		if primaryKey := s.getStored(start); isProof && proof.Reveals(primaryTree, primaryKey, parts) || s.state.isWitnessed(key) {
 			w.primaryKeys = append(w.primaryKeys, primaryKey)
 		} else {
 			w.keys = append(w.keys, key)
