@@ -4,14 +4,17 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/social"
 )
 
 // findLargestSegment returns the path of the file that has most of a stopped replica's leaves.
@@ -60,4 +63,35 @@ func TestDifferentDamageOnEveryVoterIsRepairedInPlace(t *testing.T) {
 	for _, process := range f.Replicas {
 		mustRunCommand(t, "check", "--dir", process.Directory)
 	}
+}
+
+func TestReplicaSyncsIfThePeersHaveChangedItsLostData(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Settings: config.Settings{
+		CheckpointInterval: config.Duration(300 * time.Millisecond), SnapshotRetention: config.Duration(time.Millisecond),
+	}})
+	f.mustWriteProfiles(1000)
+	f.requireAcknowledged(3)
+	requireNoError(t, f.Replicas[3].Stop())
+	paths, err := filepath.Glob(checkpoint.GetPaths(f.Replicas[3].Directory).State + "/*.segment")
+	requireNoError(t, err)
+	for _, path := range paths {
+		requireNoError(t, os.Remove(path))
+	}
+	var edits []proofjoin.Operation
+	for _, owner := range f.acknowledged {
+		edits = append(edits, social.PutProfile(owner, "name", strings.Repeat("long", 100))) // No delta holds those of a leaf.
+	}
+	_, err = f.session.Write(t.Context(), f.key, edits...)
+	requireNoError(t, err)
+	for index := range 3 {
+		f.waitForStatus(index, "has only the edited profiles", func(status api.Status) bool { return status.CheckpointHeight > f.session.Height()+5 })
+	}
+	requireNoError(t, f.Replicas[3].Start())
+	f.waitUntilLogContains(3, "state sync finished")
+	f.waitUntilVoting(3)
+	f.requireAcknowledged(3)
+	f.waitForStatus(3, "has no damaged segment", func(status api.Status) bool { return status.Integrity != nil && status.Integrity.DamagedSegments == 0 })
+	requireNoError(t, f.Replicas[3].Stop())
+	mustRunCommand(t, "check", "--dir", f.Replicas[3].Directory)
 }
