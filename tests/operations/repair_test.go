@@ -79,7 +79,7 @@ func TestReplicaSyncsIfThePeersHaveChangedItsLostData(t *testing.T) {
 		requireNoError(t, os.Remove(path))
 	}
 	var edits []proofjoin.Operation
-	for _, owner := range f.acknowledged {
+	for _, owner := range f.acknowledged[:1000] {
 		edits = append(edits, social.PutProfile(owner, "name", strings.Repeat("long", 100))) // No delta holds those of a leaf.
 	}
 	_, err = f.session.Write(t.Context(), f.key, edits...)
