@@ -34,6 +34,8 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Hashing in batches](batched-hashing.md)
 - [The record and the delta of a leaf](leaf-records.md)
 - [Preallocated segments, and their footers](segment-footers.md)
+- [A purge by fingerprint](purge.md)
+- [Repair in place](repair.md)
 - [The checkpoint of the node store](index-log.md)
 - [The node store's cache under overload](node-cache.md)
 - [Pruned leaves and adaptive lifetimes](pruned-fragments.md)

@@ -57,7 +57,7 @@ The node store is the default. It does not yet [win on every workload](store-com
 |---|---|
 | 1. Nodes and whole fragments, checkpoints, views and transfers | Built. Roots, results, proofs and chunks equal those of `pagestore` in a differential test |
 | 2. Loads, eviction, cleaning, the purge of whole trees | Built. [node-cache.md](node-cache.md) has the cache under overload, and [node-cleaner.md](node-cleaner.md) the cleaner's steady state |
-| 3. Deltas, the log of index changes, footers, the migration | Built. No footer has fingerprints of documents yet. The migration has [its own reader](migration-reader.md) |
+| 3. Deltas, the log of index changes, footers, the migration | Built. The migration has [its own reader](migration-reader.md) |
 | 4. Pruned fragments and adaptive eviction | [Built](pruned-fragments.md), without withheld long parts. A replica reads 1 to 7% less, where the model promised 30% |
 | Added: stored hashes, and a leaf limit that follows the cache | Built; see [leaf-records.md](leaf-records.md) and [index-size.md](index-size.md) |
 | 5. The purge by fingerprint, repair, sync by difference, incremental backups | Not built. A restart prefetches no leaf unless all fit |
@@ -118,14 +118,6 @@ A [later trace](node-cache.md#what-the-trace-showed) showed that this guess was 
 ## Designs for the later steps
 
 **Withheld parts.** A pruned leaf keeps only the hash and the length of an entry's long part. A reader that needs the part goes back to the stub and loads the leaf.
-
-**Purge.** A key does not find every old version of a document, because its former pins lie under other keys. So the footer of each segment lists its records, and maps a
-4-byte fingerprint of each document to those that hold a copy. A purge seals the segments, probes each footer, rewrites the live leaves that match, and writes every partition whole, because
-earlier records of the index hold labels and deltas with bytes of those documents. Once older snapshots and views have ended, it drops the older index log and zeroes the matching records. Checkpoints store the pending fingerprints.
-Trees without fingerprints are purged whole. Zeroed frames do not parse, so the cleaner reads footers.
-
-**Repair.** A stub has the label and the hash of a leaf whose record is damaged. The replica asks a peer for the entries under that tree, label and hash, never for a record, because
-layouts are private. It checks them against the stub and writes a new record. If no peer retains that hash, it syncs.
 
 **Sync by difference.** The replica compares digests by label with a peer's, first of partitions and then of leaves, and fetches the ranges that differ. Its progress is a checkpoint that is marked
 incomplete, so it can resume, and can move to a later root. A takedown among the blocks that it skipped forces a full purge.

@@ -46,7 +46,7 @@ Under load a segment lives for seconds, and has one footer for each 2 MiB of fin
 
 A footer has buckets of about one sector, with differences of sorted fingerprints and the indexes of their records. A full one takes 4.1 B a fingerprint, and 18 ms to encode
 (`BenchmarkTakeFooter`). My first version held the lock that reads of unwritten records need for that long; now only appends wait. Its memory, up to 12 MiB for a stream, is not part of the cache's account.
-Only the format of the node store has footers, and that store supplies no fingerprints yet.
+Only the format of the node store has footers; [purge.md](purge.md) has their use.
 
 ## Zeroing
 

@@ -21,7 +21,7 @@ const syncRetryDelay = 250 * time.Millisecond
 
 func (r *Replica) newFetcher() *statesync.Fetcher {
 	return &statesync.Fetcher{
-		Genesis: r.genesis, Logger: r.logger, StoreOptions: store.Options{CacheBytes: r.settings.GetCacheBytes()},
+		Genesis: r.genesis, Logger: r.logger, StoreOptions: store.Options{CacheBytes: r.settings.GetCacheBytes(), FetchSubtree: r.fetchSubtree},
 		Call: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
 			return r.network.Call(ctx, peer, relay.ChannelSync, request)
 		},

@@ -12,7 +12,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
-// The cleaner reads dead records too, and a damaged one makes the replica replace its state.
 func TestCheckFindsCorruptionOfADeadRecord(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 1})

@@ -89,6 +89,9 @@ func TestReplicaSyncsIfThePeersHaveChangedItsLostData(t *testing.T) {
 	}
 	requireNoError(t, f.Replicas[3].Start())
 	f.waitUntilLogContains(3, "state sync finished")
+	if log := f.Replicas[3].ReadLogTail(); strings.Contains(log, "cannot reuse") {
+		t.Errorf("the sync did not start from the damaged state:\n%s", log)
+	}
 	f.waitUntilVoting(3)
 	f.requireAcknowledged(3)
 	f.waitForStatus(3, "has no damaged segment", func(status api.Status) bool { return status.Integrity != nil && status.Integrity.DamagedSegments == 0 })

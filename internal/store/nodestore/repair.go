@@ -39,9 +39,10 @@ type repairer struct {
 	damageCount, fetchCount, fetchedBytes atomic.Int64
 }
 
-// reportDamage marks the segment with this number, in which a read has failed with damage.
+// reportDamage marks the segment with this number, in which a read has failed with damage. A reader of a closed view may
+// have met a segment that is gone.
 func (r *repairer) reportDamage(number uint32, damage error) {
-	if r.store.space.markDamaged(number) {
+	if !r.store.space.isDamaged(number) && slices.Contains(r.store.segments.ListNumbers(), number) && r.store.space.markDamaged(number) {
 		r.damageCount.Add(1)
 		r.store.options.Logger.Warn("found a damaged segment", "segment", number, "error", damage)
 		r.wake.Send()
@@ -79,7 +80,7 @@ func (r *repairer) rewriteDamaged(ctx context.Context) error {
 	defer c.runLock.Release(1)
 	for _, number := range s.space.listDamaged() {
 		if !slices.Contains(s.segments.ListNumbers(), number) {
-			s.space.clearDamaged(number) // Only a view still reads it.
+			s.space.clearDamaged(number) // It was released while reportDamage ran.
 		} else if !slices.ContainsFunc(s.segments.ListSealed(), func(info segment.Info) bool { return info.Number == number }) {
 			if err := s.segments.Seal(); err != nil {
 				return err

@@ -134,7 +134,7 @@ func installState(source, replicaDirectory string, position consensus.Position) 
 	return errors.Join(checkpoint.SyncDirectory(paths.Data), checkpoint.SyncDirectory(replicaDirectory))
 }
 
-// copyStore copies a closed store. Only its segments, which no store changes once it has been closed, can be links.
+// copyStore copies a closed store. Only its segments, which no store changes while they are shared, can be links.
 func copyStore(source, destination string, shouldLink bool) error {
 	if err := os.MkdirAll(destination, 0o700); err != nil {
 		return err

@@ -1,0 +1,59 @@
+# A purge by fingerprint
+
+## Problem
+
+A takedown made every replica rewrite every segment with a record of the affected trees, at the same moment. Streams mix trees, so that was the whole state: 1.6 TB a day for four voters of 400 GB.
+Keys cannot narrow it, because a former pin of a post lies under the key of another post.
+
+## What has to go
+
+Erased bytes survive in three places: dead records, entries of a live record that its delta has replaced or deleted, and the deltas and labels of the index log.
+**A live record whose delta only inserts has nothing to erase.** That was not in the design, and it makes a purge without any fingerprint cost what has changed, not the size of the trees.
+
+| Option | Why not |
+|---|---|
+| Only that rule | Like counts give most leaves of posts such a delta within hours |
+| Fingerprints of long parts, without the schema | The hashes of a document's earlier versions are unknown at its takedown |
+| Fingerprints for every collection | Likes are 80% of the documents and of the writes, and have no takedown roles |
+| **Fingerprints where the schema expects takedowns, and a wildcard for all other records** | Chosen |
+
+The wildcard makes the absence of a schema safe. A migration, a restore and a state sync have none, and during a schema change an entry has parts of two. Their records match every purge of their tree, and get
+fingerprints when they are next written. A writer uses a schema only once every snapshot that is still read has it.
+
+Fingerprints add 1.4% to a loaded state (221.5 to 224.5 MB). One entry takes 120 to 340 ns on contended cores, when its record is written.
+
+## Where pending takedowns are
+
+The design kept them in checkpoints, so a state sync that skips a takedown forced a purge of everything. They are in the state instead, in `$fingerprints`, at about 20 bytes for each. A purge then stores nothing, and after a crash the next finds the same records.
+
+The deletion of an account still purges whole trees, because it covers documents that the account deleted earlier, whose keys are gone. Fingerprints of owners would need all likes to have one, and a rule for a changed owner field. Not built.
+
+## Zeroing safely
+
+A checkpoint reuses a saved subtree with an unchanged hash, although its leaves may have moved. So a record that is dead in memory can be the only copy that a restart knows. The purge's checkpoint therefore
+writes every partition whole, which its deltas need anyway, and reports each location. The purge fails if one is among those to zero.
+
+| Snapshots before the purge may read a dead record | Why not |
+|---|---|
+| Wait until they expire | Each purge takes at least `snapshot_retention` |
+| Expire them | Breaks the reads that name a height |
+| **Keep the zeroed records in memory until then**, and wait beyond a 64th of the cache | Chosen. The path that repairs a failed read finds them |
+
+A segment is cleaned, not zeroed, if its live records are at most four times its dead matches, or if it has a hard link or a damaged footer.
+
+## Taking turns
+
+Each member has its own phase of `purge_interval`, by its rank, measured in block time. A replica that replays across its turn purges at once, and no clock or message is needed.
+The first takedown after a quiet time used to be purged within a checkpoint, and now waits for the turn. The promised bound is the same.
+
+## Measurements
+
+1,000 random posts, in the runs of [repair.md](repair.md#measurements), with a factor of two in place of the four above. The index column is all other appended bytes during the purge, so it includes those of the concurrent load.
+
+| Documents | State, MB | Leaves rewritten, MB | Zeroed, MB | Index, MB | Share of the state | Time |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.85 million | 301 | 17.1 | 18.2 | 9.9 | 15.0% | 5.3 s |
+| 9.7 million | 2,771 | 18.2 | 19.9 | 87.4 | 4.5% | 8.2 s |
+
+The leaves cost the same at both sizes, about 37 KB for each post. The index is 3.2% of the state in both, and is the part that does not follow the change. Zeroed bytes are those of the records; the file system writes whole pages.
+The runs had two minutes of writes. Deltas, and so the index, are larger after hours.
