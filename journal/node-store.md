@@ -60,7 +60,7 @@ The node store is the default. It does not yet [win on every workload](store-com
 | 3. Deltas, the log of index changes, footers, the migration | Built. The migration has [its own reader](migration-reader.md) |
 | 4. Pruned fragments and adaptive eviction | [Built](pruned-fragments.md), without withheld long parts. A replica reads 1 to 7% less, where the model promised 30% |
 | Added: stored hashes, and a leaf limit that follows the cache | Built; see [leaf-records.md](leaf-records.md) and [index-size.md](index-size.md) |
-| 5. The purge by fingerprint, repair, sync by difference, incremental backups | Not built. A restart prefetches no leaf unless all fit |
+| 5. The purge by fingerprint, repair, sync by difference, incremental backups | [The purge](purge.md) and [repair](repair.md) are built. A restart prefetches no leaf unless all fit |
 
 ## Choices made while building
 
@@ -109,7 +109,6 @@ A [later trace](node-cache.md#what-the-trace-showed) showed that this guess was 
 
 ## Missing
 
-- Step 5, whose designs follow. Until then a purge rewrites whole trees, and one damaged record costs a state sync.
 - Pruned leaves withhold no long parts, and a scan or a deletion loads the whole leaf.
 - An evicted leaf no longer waits for a checkpoint, but still waits for its snapshot to expire. With little cache, [an overload still sustains itself](index-size.md#open).
 - The index is never evicted. It takes 14 B a document without its deltas, and 4 with [the largest leaves](index-size.md).

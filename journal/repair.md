@@ -60,4 +60,4 @@ Four voters with 64 B of memory a document plus 256 MiB, and one flipped bit in 
 An earlier run of the first row with 2,000 writes/s fetched 3,644 to 8,948 bytes. It exceeded the capacity of those cores, and 17% of its calls were refused.
 The share of the write capacity that these loads took was not measured.
 
-In a cluster of 1,000 profiles that gained 1,000 more, a stopped replica lost every segment, and had its state open 40 ms after its start, without a sync. New keys had left the old subtrees whole.
+In a cluster of 1,000 profiles that gained 1,000 more, a stopped replica lost every segment, and had its state open 40 ms after its start, without a sync. The new keys had probably left the old subtrees whole.
