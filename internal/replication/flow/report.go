@@ -26,8 +26,9 @@ const (
 	laggingTime = 500 * time.Millisecond
 	// recoveringTime is the lag from which it serves no reads anyway: api.MaxReadyRootAge.
 	recoveringTime = 4 * time.Second
-	// The leader does not slow down for the slowest 1/ignoredVoterDivisor of the live voters.
-	ignoredVoterDivisor = 10
+	// The leader does not slow down for the slowest 1/ignoredVoterDivisor of the live voters beyond the first minVoterCount. A small cluster needs
+	// each voter for its reads. In a large one, the speeds have a long tail, and the others take those reads.
+	ignoredVoterDivisor, minVoterCount = 4, 8
 	// pacedShare is the part of a lagging voter's time that new blocks may take. It catches up in the rest.
 	pacedShare = 0.75
 	// maxSlowdown bounds what a minority can cost the cluster, as a factor of the quorum's cost.
@@ -129,7 +130,7 @@ type Pace struct {
 
 // GetPace returns the Pace for the live voters in h, of which quorum must sign a block.
 //
-// While over a tenth of them lag, the leader proposes pacedShare of what the slowest other one executes. One that recovers counts as no
+// While more of them lag than it ignores, the leader proposes pacedShare of what the slowest other one executes. One that recovers counts as no
 // slower than the quorum, because a cold cache is no reason to refuse writes. One that is over maxSlowdown times slower,
 // or stuck, would lag in any case and is ignored. So whatever a minority reports, MinCost is at most maxSlowdown times QuorumCost.
 func (h Histogram) GetPace(quorum int) Pace {
@@ -147,7 +148,7 @@ func (h Histogram) GetPace(quorum int) Pace {
 			laggingCosts = append(laggingCosts, slices.Repeat([]Cost{cost}, count)...)
 		}
 	}
-	if index := len(laggingCosts) - 1 - liveCount/ignoredVoterDivisor; index >= 0 {
+	if index := len(laggingCosts) - 1 - max(liveCount-minVoterCount, 0)/ignoredVoterDivisor; index >= 0 {
 		slices.Sort(laggingCosts)
 		pace.MinCost = min(laggingCosts[index]/pacedShare, maxCost)
 	}

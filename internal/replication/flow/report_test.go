@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,9 +27,9 @@ func TestPaceFollowsTheQuorumAndLaggingVoters(t *testing.T) {
 		"a cold one that recovers":   {Histogram{normal: 3, newReport(1.9*testCost, outage): 1}, 3, Pace{testCost, testCost / 0.75}},
 		"a stuck one":                {Histogram{normal: 3, stuck: 1}, 3, Pace{QuorumCost: testCost}},
 		"a slow one that is needed":  {Histogram{normal: 2, newReport(9*testCost, 0): 1}, 3, Pace{QuorumCost: 9 * testCost}},
-		"a tenth of 1,000 lag":       {Histogram{normal: 900, slower: 100}, 501, Pace{QuorumCost: testCost}},
+		"a quarter of 1,000 lag":     {Histogram{normal: 752, slower: 248}, 501, Pace{QuorumCost: testCost}},
 		"unused allowances":          {Histogram{normal.withCostFloor(8 * testCost): 3, slower.withCostFloor(8 * testCost): 1}, 3, Pace{8 * testCost, 1.6 * testCost}},
-		"more of 1,000 lag":          {Histogram{normal: 899, slower: 101}, 501, Pace{testCost, 1.6 * testCost}},
+		"more of 1,000 lag":          {Histogram{normal: 751, slower: 249}, 501, Pace{testCost, 1.6 * testCost}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pace := test.histogram.GetPace(test.quorum)
@@ -89,5 +90,42 @@ func TestCollectorSumsTheRecentHistogramsOfOneTree(t *testing.T) {
 	collector.Add(now, 4, 9, Histogram{report: 16})
 	if total := collector.Sum(now, 0, testInterval); total[report] != 12 {
 		t.Errorf("the sum is %v, expected 12 voters", total)
+	}
+}
+
+// runFleetOverload returns the rate of a minute of overload, as a share of the quorum's capacity, and the number of voters
+// that can then serve reads. A voter's speed varies by a quarter. The cost of one that keeps up is overstated, since its stages do not overlap.
+func runFleetOverload(slowdowns []float64) (share float64, servingCount int) {
+	const stepCount, overstatement = 600, 1.5
+	random, quorum := rand.New(rand.NewPCG(1, 1)), len(slowdowns)/2+1
+	quorumSlowdown := slices.Sorted(slices.Values(slowdowns))[quorum-1]
+	// A backlog is in seconds of the quorum's execution.
+	backlogs, rate := make([]float64, len(slowdowns)), 1.0
+	for range stepCount {
+		histogram := Histogram{}
+		for index, slowdown := range slowdowns {
+			slowdown *= (0.75 + random.Float64()/2) / quorumSlowdown
+			if backlogs[index] = max(backlogs[index]+(rate-1/slowdown)*testInterval.Seconds(), 0); backlogs[index] == 0 {
+				slowdown *= overstatement
+			}
+			histogram[newReport(testCost*Cost(slowdown), time.Duration(backlogs[index]*float64(time.Second)))]++
+		}
+		rate = float64(testCost / max(histogram.GetPace(quorum).MinCost, testCost))
+		share += rate / stepCount
+	}
+	return share, len(slices.DeleteFunc(backlogs, func(backlog float64) bool { return backlog > recoveringTime.Seconds() }))
+}
+
+func TestSlowSixthOfAFleetCostsLittleWriteCapacity(t *testing.T) {
+	const voterCount, slowCount = 60, 10
+	slowdowns := make([]float64, voterCount)
+	for index := range slowdowns {
+		if slowdowns[index] = 1 + 0.2*float64(index)/voterCount; index < slowCount {
+			slowdowns[index] = 2 + float64(index)/slowCount
+		}
+	}
+	share, servingCount := runFleetOverload(slowdowns)
+	if t.Logf("the share is %.2f, and %d voters serve reads", share, servingCount); share < 0.9 || servingCount < voterCount*3/4 {
+		t.Error("expected 90% of the quorum's capacity, and three quarters of the voters")
 	}
 }
