@@ -80,6 +80,9 @@ func (p *pipeline) purgeUpTo(ctx context.Context, root *Root, last purgeRecord) 
 	}
 	// removeLaterPurgeRecord would drop a record above the checkpoint.
 	for p.checkpointer.height.Load() < next.Height {
+		if len(scope.Trees) > 0 {
+			p.checkpointer.requestCheckpoint() // The next regular one can take a whole CheckpointInterval.
+		}
 		if !sleep(ctx, checkpointPollInterval) {
 			return last, ctx.Err()
 		}
