@@ -22,9 +22,9 @@ const syncStartTimeout = 30 * time.Second
 func getSyncFaults() map[string]injectFunc {
 	return map[string]injectFunc{
 		"sync-in-place":             syncAfter(suspectState, nil),
-		"sync-in-place-interrupted": syncAfter(suspectState, killReceiver),
+		"sync-in-place-interrupted": syncAfter(suspectState, killReplica),
 		"sync-in-place-kill-all":    syncAfter(suspectState, killCluster),
-		"sync-empty-interrupted":    syncAfter(emptyDisk, killReceiver),
+		"sync-empty-interrupted":    syncAfter(emptyDisk, killReplica),
 		"sync-empty-kill-all":       syncAfter(emptyDisk, killCluster),
 	}
 }
@@ -37,37 +37,29 @@ func suspectState(r *round, replica int) (func() error, error) {
 	return process.Start, checkpoint.MarkCorrupt(getCurrentPath(checkpoint.GetPaths(process.Directory).GetStateDirectory()))
 }
 
-func killReceiver(r *round, replica int) error {
-	r.cluster.Replicas[replica].Kill()
-	return r.cluster.Replicas[replica].Start()
-}
-
 // killCluster also ends the leases of the sources, so the sync continues towards another state.
-func killCluster(r *round, _ int) error {
-	start, err := killAll(r)
-	return errors.Join(err, start())
-}
+func killCluster(r *round, _ int) (func() error, error) { return killAll(r) }
 
-// syncAfter applies prepare to one replica. The end of the fault starts that replica, and calls interrupt, unless it is
-// nil, soon after the sync has begun.
-func syncAfter(prepare replicaFault, interrupt func(r *round, replica int) error) injectFunc {
+// syncAfter applies prepare to one replica, and starts that again. It applies interrupt, unless that is nil, soon after the
+// sync has begun.
+func syncAfter(prepare, interrupt replicaFault) injectFunc {
 	return func(r *round) (func() error, error) {
 		replica := r.minority[0]
-		start, err := prepare(r, replica)
-		return func() error {
-			logPath := filepath.Join(r.cluster.Replicas[replica].Directory, cluster.LogFileName)
-			before, err := os.ReadFile(logPath)
-			if err = errors.Join(err, start()); err != nil {
-				return err
-			}
-			if err := waitForLogLine(r.ctx, logPath, len(before), "state sync started"); err != nil || interrupt == nil {
-				return err
-			}
-			traffic.Sleep(r.ctx, r.drawDuration(0, 20*time.Millisecond))
-			logged, err := os.ReadFile(logPath)
-			r.addDetail("the sync had finished: %t", strings.Contains(string(logged[min(len(before), len(logged)):]), "state sync finished"))
-			return errors.Join(err, interrupt(r, replica))
-		}, err
+		logPath := filepath.Join(r.cluster.Replicas[replica].Directory, cluster.LogFileName)
+		start, prepareErr := prepare(r, replica)
+		traffic.Sleep(r.ctx, r.duration)
+		before, err := os.ReadFile(logPath)
+		if err = errors.Join(prepareErr, err, start()); err != nil {
+			return nil, err
+		}
+		if err := waitForLogLine(r.ctx, logPath, len(before), "state sync started"); err != nil || interrupt == nil {
+			return nil, err
+		}
+		traffic.Sleep(r.ctx, r.drawDuration(0, 20*time.Millisecond))
+		heal, interruptErr := interrupt(r, replica)
+		logged, err := os.ReadFile(logPath)
+		r.addDetail("the sync had finished: %t", strings.Contains(string(logged[min(len(before), len(logged)):]), "state sync finished"))
+		return heal, errors.Join(interruptErr, err)
 	}
 }
 
