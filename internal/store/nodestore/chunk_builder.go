@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
-	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/record"
@@ -20,11 +19,10 @@ type chunkBuilder struct {
 	importer *Importer
 	stream   *segment.Stream
 	writer   leafWriter
-	builder  fragment.Builder
 	// memory has the new leaves of one chunk.
 	memory scratchAllocator
 
-	entries entryCutter
+	entries leafCutter
 	// keptLeaves is those of the difference that are not in leaves yet.
 	keptLeaves []indexlog.Leaf
 	// leaves has the chunk's leaves so far. newLeaves has, in order, the content of those without a location.
@@ -69,8 +67,8 @@ func (b *chunkBuilder) writeChunk(difference *chunkDifference, chunk []byte) (pa
 func (b *chunkBuilder) buildLeaves(difference *chunkDifference, chunk []byte) (subtreeEnds []int, err error) {
 	plan := difference.plan
 	b.memory.release()
-	b.builder.Allocator, b.builder.Kind, b.builder.Limit, b.builder.AllowsSparse = &b.memory, plan.Kind, node.GetDefaultLimits().Fragment, true
-	b.entries = entryCutter{cutter: cutter[trie.Leaf]{limit: b.importer.limits.getLeafLimit(b.importer.leafLimits, plan.TreeName), emit: b.buildLeaf}}
+	b.entries.builder.Allocator, b.entries.hashesParts, b.entries.emit = &b.memory, true, b.addNewLeaf
+	b.entries.reset(plan.Kind, b.importer.limits.getLeafLimit(b.importer.leafLimits, plan.TreeName))
 	b.keptLeaves, b.leaves, b.newLeaves = difference.keptLeaves, b.leaves[:0], b.newLeaves[:0]
 	var subtrees []transfer.Subtree
 	for index, kept := range difference.keptPartitions {
@@ -114,10 +112,9 @@ func (b *chunkBuilder) addKeptLeaf() error {
 	return b.appendLeaf(kept)
 }
 
-func (b *chunkBuilder) buildLeaf(entries []trie.Leaf) error {
-	subtree := b.builder.BuildSubtree(entries)
-	b.newLeaves = append(b.newLeaves, subtree)
-	return b.appendLeaf(indexlog.Leaf{Subtree: describeLeaf(entries, subtree)})
+func (b *chunkBuilder) addNewLeaf(leaf node.Reference, description transfer.Subtree) error {
+	b.newLeaves = append(b.newLeaves, leaf)
+	return b.appendLeaf(indexlog.Leaf{Subtree: description})
 }
 
 // appendLeaf fails if the source has sent an entry inside a kept leaf.

@@ -108,7 +108,10 @@ func (i *Importer) loadWaitingLocked() error {
 // buildChunk writes the pages of each subtree of plan and checks its hash.
 func buildChunk(builder *treeBuilder, plan transfer.Plan, chunk []byte) ([]item, error) {
 	var result []item
-	err := transfer.ReadChunk(chunk, plan.Subtrees, nil, builder.addEntry, func() (hash trie.Hash, err error) {
+	err := transfer.ReadChunk(chunk, plan.Subtrees, nil, func(key []byte, unhashed trie.Value) error {
+		value, _ := trie.AppendRehashed(nil, unhashed.AppendStripped(nil))
+		return builder.addEntry(key, value)
+	}, func() (hash trie.Hash, err error) {
 		items, err := builder.finishSubtree(0)
 		if err != nil || len(items) == 0 {
 			return hash, err

@@ -131,7 +131,7 @@ func (r *chunkReader) readEntry() bool {
 		}
 		if len(r.list.Key) > 0 {
 			var err error
-			r.buffer, err = trie.AppendRehashed(r.buffer[:0], r.list.Payload)
+			r.buffer, err = trie.AppendUnhashed(r.buffer[:0], r.list.Payload)
 			r.key, r.value = r.list.Key, r.buffer
 			r.byteCount += len(r.key) + len(r.value)
 			if err = cmp.Or(err, engine.CheckKey(r.key)); err != nil {
@@ -153,8 +153,8 @@ func (r *chunkReader) readEntry() bool {
 	return true
 }
 
-// ReadChunk decodes an untrusted chunk. For each of subtrees, it passes the entries to addEntry, which checks their order and
-// must copy them, and then compares the result of finishSubtree with the subtree's hash. That is the hash of those entries
+// ReadChunk decodes an untrusted chunk. For each of subtrees, it passes the entries to addEntry, which checks their order, copies
+// them and hashes their parts, and then compares the result of finishSubtree with the subtree's hash. That is the hash of those entries
 // with any that the receiver did not request, or the zero hash if there was none.
 func ReadChunk(chunk []byte, subtrees []Subtree, knownEntries []trie.Leaf, addEntry func(key []byte, value trie.Value) error, finishSubtree func() (trie.Hash, error)) error {
 	reader := chunkReader{knownEntries: knownEntries}

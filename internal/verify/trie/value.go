@@ -122,6 +122,15 @@ func (v Value) AppendStripped(destination []byte) []byte {
 
 // AppendRehashed appends the value whose AppendStripped form is stripped, which may be untrusted.
 func AppendRehashed(destination, stripped []byte) (Value, error) {
+	return appendUnstripped(destination, stripped, true)
+}
+
+// AppendUnhashed is AppendRehashed for a caller that fills in the hashes, which are zero.
+func AppendUnhashed(destination, stripped []byte) (Value, error) {
+	return appendUnstripped(destination, stripped, false)
+}
+
+func appendUnstripped(destination, stripped []byte, hashesParts bool) (Value, error) {
 	reader := codec.NewReader(stripped)
 	for partCount := 1; reader.Remaining() > 0; partCount++ {
 		data := reader.ReadPrefixed("part", MaxPartBytes)
@@ -129,7 +138,7 @@ func AppendRehashed(destination, stripped []byte) (Value, error) {
 			reader.Failf("part %d is a trailing empty part or exceeds the limit of %d parts", partCount, MaxPartCount)
 		}
 		var hash Hash
-		if len(data) > MaxInlinePartBytes {
+		if hashesParts && len(data) > MaxInlinePartBytes {
 			hash = HashPart(data)
 		}
 		destination = appendPart(destination, data, &hash)
