@@ -84,7 +84,7 @@ func (c *leafCutter) buildLeaf(items []struct{}) error {
 	if c.hashesParts {
 		c.hashParts()
 	}
-	digest := tree.ComputeDigest(&c.builder)
+	digest := tree.ComputeDigest(&c.builder, &c.builder.Scheduler)
 	firstKey, _ := tree.GetEntry(0)
 	lastKey, _ := tree.GetEntry(count - 1)
 	label := node.GetSharedLabel(firstKey, lastKey)
