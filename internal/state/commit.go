@@ -18,6 +18,8 @@ type treeChanges struct {
 	getParts func(position int) []trie.Part
 }
 
+func (c treeChanges) isDeleted(position int) bool { return c.getParts(position) == nil }
+
 func (c *treeChanges) writeChanges(tree *store.BatchTree) {
 	for position, key := range c.keys {
 		if parts := c.getParts(position); parts == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -24,6 +25,8 @@ type PreparedGroup struct {
 	referenceCount int
 	blockEffects   *Effects
 	isEmpty        bool
+	// prefetch waits for the loads of startPrefetch.
+	prefetch sync.WaitGroup
 }
 
 // IsLast reports whether g completes its block.
@@ -145,9 +148,21 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	}
 	g.dropUnchangedDocuments()
 	m.mutex.Lock()
-	m.pending = append(m.pending, g)
+	if m.pending = append(m.pending, g); len(m.pending) > 1 {
+		g.startPrefetch(m.store)
+	}
 	m.mutex.Unlock()
 	return b.submit(g)
+}
+
+// startPrefetch starts to load the leaves that g changes. It is for a group that has to wait for the previous commit, during whose
+// hashing the disk would be idle. See journal/block-pipeline.md.
+func (g *PreparedGroup) startPrefetch(target *store.Store) {
+	var trees []store.ChangedKeys
+	for _, changes := range g.listChangedTrees() {
+		trees = append(trees, store.ChangedKeys{TreeName: changes.treeName, Keys: changes.keys, IsDeleted: changes.isDeleted})
+	}
+	g.prefetch.Go(func() { target.PrefetchChanges(trees) })
 }
 
 // acquirePending returns the last submitted group with a new reference, or nil if it is committed.
@@ -180,6 +195,7 @@ func (m *Machine) takeWorkspace(c *catalog.Catalog) *workspace {
 // Commit hashes the changes of g, and returns the store's new snapshot. That is the state after a block, and
 // the effects are not nil, only if g IsLast.
 func (m *Machine) Commit(g *PreparedGroup) (*store.Snapshot, *Effects, error) {
+	g.prefetch.Wait()
 	changesCatalog := g.nextCatalog != m.committedCatalog
 	if changesCatalog {
 		m.store.SetFingerprinter(nil)
@@ -218,6 +234,7 @@ func (m *Machine) release(g *PreparedGroup) {
 // Close releases the snapshots of the groups that were not committed. No other call may run or follow.
 func (m *Machine) Close() {
 	for _, g := range m.pending {
+		g.prefetch.Wait()
 		g.pin.Release()
 	}
 }

@@ -19,7 +19,8 @@ import (
 )
 
 // readCounts counts the disk reads of a store. A single read is one of a lone lookup or scan, which overlaps with no other.
-type readCounts struct{ total, single atomic.Int64 }
+// A prefetched read is one of store.Store.PrefetchChanges.
+type readCounts struct{ total, single, prefetched atomic.Int64 }
 
 // reopenOnDisk moves the fixture to a store with an empty cache.
 func (f *fixture) reopenOnDisk(t *testing.T) *readCounts {
@@ -29,6 +30,8 @@ func (f *fixture) reopenOnDisk(t *testing.T) *readCounts {
 			counts.total.Add(1)
 			if stack := debug.Stack(); bytes.Contains(stack, []byte(".Tree.Get(")) || bytes.Contains(stack, []byte(".Tree.ScanFrom(")) {
 				counts.single.Add(1)
+			} else if bytes.Contains(stack, []byte(".PrefetchChanges.")) {
+				counts.prefetched.Add(1)
 			}
 		}
 		return nil
@@ -91,6 +94,26 @@ func TestReferrersUnderTheOverlayAreReadInBatches(t *testing.T) {
 	counts := f.reopenOnDisk(t)
 	f.prepareBlock(signPosts("-x"))
 	counts.expectBatchedReads(t, func() { f.prepareBlock(signPosts("-y")) })
+}
+
+func TestOnlyAGroupThatWaitsForACommitLoadsItsLeavesEarly(t *testing.T) {
+	t.Parallel()
+	for _, blockCount := range []int{1, 2} {
+		f := newDefaultFixture(t)
+		f.executeBlock(f.signWrite("ann", f.newPut("posts", newPost("stored", "ann"))))
+		counts := f.reopenOnDisk(t)
+		for index := range blockCount {
+			f.height++
+			input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion, SkipsJobs: true}
+			input.Writes = []*write.Signed{f.signWrite("ann", f.newPut("posts", newPost(fmt.Sprint("post", index), "ann")))}
+			if err := f.machine.Prepare(input, func(*state.PreparedGroup) error { return nil }); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if f.machine.Close(); (counts.prefetched.Load() > 0) != (blockCount > 1) {
+			t.Errorf("%d uncommitted blocks prefetched %d leaves, expected some only for the second", blockCount, counts.prefetched.Load())
+		}
+	}
 }
 
 func TestUsageCountersAreReadInBatches(t *testing.T) {

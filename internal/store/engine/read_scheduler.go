@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/store/segment"
@@ -20,19 +21,27 @@ type ReadScheduler struct {
 	mutex sync.Mutex
 	// queryCount counts the batches of queries in progress, and readCount the other reads.
 	queryCount, readCount int
-	// waiters is in order of arrival.
+	// waiters has those with isDependent first, and is otherwise in order of arrival.
 	waiters []readWaiter
 }
 
 type readWaiter struct {
-	readCount int
-	started   chan struct{}
+	readCount   int
+	isDependent bool
+	started     chan struct{}
 }
 
 // NewQueryPool is NewReaderPool for the reads that have priority.
 func (s *ReadScheduler) NewQueryPool(batchCount int) *ReaderPool {
 	pool := s.NewPool(batchCount)
 	pool.isUrgent = true
+	return pool
+}
+
+// NewDependentPool is NewPool for rounds of reads of which each needs the one before. They start before the waiting reads of other pools.
+func (s *ReadScheduler) NewDependentPool(batchCount int) *ReaderPool {
+	pool := s.NewPool(batchCount)
+	pool.isDependent = true
 	return pool
 }
 
@@ -48,15 +57,19 @@ func (s *ReadScheduler) canStartLocked(readCount int) bool {
 }
 
 // startReads waits until readCount reads are within the limit, and counts them.
-func (s *ReadScheduler) startReads(readCount int) {
+func (s *ReadScheduler) startReads(readCount int, isDependent bool) {
 	s.mutex.Lock()
-	if len(s.waiters) == 0 && s.canStartLocked(readCount) {
+	index := len(s.waiters)
+	for isDependent && index > 0 && !s.waiters[index-1].isDependent {
+		index--
+	}
+	if index == 0 && s.canStartLocked(readCount) {
 		s.readCount += readCount
 		s.mutex.Unlock()
 		return
 	}
 	started := make(chan struct{})
-	s.waiters = append(s.waiters, readWaiter{readCount, started})
+	s.waiters = slices.Insert(s.waiters, index, readWaiter{readCount, isDependent, started})
 	s.mutex.Unlock()
 	<-started
 }

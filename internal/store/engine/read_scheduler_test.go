@@ -45,3 +45,27 @@ func TestQueriesLowerTheLimitOfOtherReads(t *testing.T) {
 		checkStarted("after 2 have ended", batchCount)
 	})
 }
+
+func TestDependentReadsStartBeforeWaitingOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchCount = maxReadCount / segment.MaxBatchLength
+		var scheduler ReadScheduler
+		dependent, others := scheduler.NewDependentPool(1), scheduler.NewPool(batchCount+1)
+		for range batchCount {
+			others.Acquire(segment.MaxBatchLength)
+		}
+		started := make(chan *ReaderPool, 2)
+		for _, pool := range []*ReaderPool{others, dependent} {
+			go func() {
+				pool.Acquire(segment.MaxBatchLength)
+				started <- pool
+			}()
+			synctest.Wait()
+		}
+		for _, expected := range []*ReaderPool{dependent, others} {
+			if others.Release(segment.MaxBatchLength); <-started != expected {
+				t.Error("the pools started in the order of arrival, expected the dependent one first")
+			}
+		}
+	})
+}

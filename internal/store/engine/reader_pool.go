@@ -12,9 +12,9 @@ import (
 type ReaderPool struct {
 	reads      *semaphore.Weighted
 	batchCount int
-	// scheduler is nil unless a ReadScheduler has made the pool. isUrgent is then true for its query pool.
-	scheduler *ReadScheduler
-	isUrgent  bool
+	// scheduler is nil unless a ReadScheduler has made the pool. isUrgent is then true for its query pool, and isDependent for that of NewDependentPool.
+	scheduler             *ReadScheduler
+	isUrgent, isDependent bool
 }
 
 // NewReaderPool returns a pool for the reads of batchCount full batches.
@@ -31,7 +31,7 @@ func (p *ReaderPool) Acquire(readCount int) {
 	if p.isUrgent {
 		p.scheduler.addInProgress(1, 0)
 	} else if p.scheduler != nil {
-		p.scheduler.startReads(readCount)
+		p.scheduler.startReads(readCount, p.isDependent)
 	}
 }
 

@@ -129,8 +129,8 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if b.base.version == math.MaxUint32-1 {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
-	if !s.IsResident() && !s.cache.isCongested() {
-		b.prefetchLeaves()
+	if !s.IsResident() {
+		s.PrefetchChanges(b.listKeys()) // Before it takes writerMutex, for which the evictor would wait.
 	}
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
@@ -153,36 +153,16 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	return s.publish(b.base, trees), nil
 }
 
-// prefetchLeaves loads the leaves that b changes before its commit takes writerMutex, for which the evictor would wait. It
-// leaves errors to the commit, and also the leaves beyond an eighth of the cache, for whose next versions that reserves memory.
-func (b *Batch) prefetchLeaves() {
-	pin, err := b.base.Pin() // The base of a stale batch may have expired.
-	if err != nil {
-		return
-	}
-	defer pin.Release()
-	var budgetBytes atomic.Int64
-	budgetBytes.Store(b.base.store.cache.limitBytes / 8)
-	var group sync.WaitGroup
+// listKeys returns the argument of Store.PrefetchChanges for b.
+func (b *Batch) listKeys() (trees []engine.ChangedKeys) {
 	for _, tree := range b.trees {
-		group.Go(func() {
-			keys := make([][]byte, len(tree.changes))
-			deletedKeys := map[string]bool{}
-			for index := range tree.changes {
-				change := &tree.changes[index]
-				if keys[index] = change.Key; change.IsDeleted {
-					deletedKeys[string(change.Key)] = true
-				}
-			}
-			reader, source := Tree{b.base, tree.base.state, prefetchRead}.open()
-			defer source.release()
-			source.requiresCache = true
-			source.budgetBytes = &budgetBytes
-			source.deletedKeys = deletedKeys
-			_ = reader.Prefetch(keys)
-		})
+		keys := make([][]byte, len(tree.changes))
+		for index := range tree.changes {
+			keys[index] = tree.changes[index].Key
+		}
+		trees = append(trees, engine.ChangedKeys{TreeName: tree.name, Keys: keys, IsDeleted: func(index int) bool { return tree.changes[index].IsDeleted }})
 	}
-	group.Wait()
+	return trees
 }
 
 func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {
