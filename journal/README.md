@@ -12,6 +12,8 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Smaller first reads without more writes](frequent-targets.md)
 - [Leaving out what a client holds](refresh-deltas.md)
 - [Timelines of many follows](merged-timelines.md)
+- [Proving that the other authors have not posted](activity-sets.md)
+- [Immutable fields, counters, periods and filtered id lists](schema-controls.md)
 - [The speed of the Go verifier](verifier-speed.md)
 - [A second verifier, in TypeScript](typescript-verifier.md)
 - [A review of what a client trusts](review.md)

@@ -43,6 +43,8 @@ for each key. Otherwise its limit of 1 would test an arbitrary one of several, a
 
 ## The benchmark
 
+[activity-sets.md](activity-sets.md) later cut these proofs.
+
 No benchmark had this screen. `workloads/home-timeline.json` now does, with the command in [docs/workloads.md](../docs/workloads.md#the-following-timeline): 1 million users, 100 posts a second,
 pages of 30 with all joins of a feed, and a refresh after 60 s. One replica and the generator shared 4 vCPUs of a busy Intel guest. Medians in KB, for request and response together,
 of 394 to 496 first reads and 251 to 314 refreshes in each run. Each run compared about 1,300 answers with the model, and none was wrong.
