@@ -34,7 +34,7 @@ type Settings struct {
 	// requests that name it, unless old heights exceed a sixteenth of Memory. Default: 60 s.
 	SnapshotRetention Duration `json:"snapshot_retention,omitzero"`
 	// LogRetention is how much of the log before the last checkpoint stays available to lagging
-	// replicas, which otherwise need a state sync. Default: 60 s.
+	// replicas, which otherwise need a state sync. The size of the state limits it too. Default: 90 minutes.
 	LogRetention Duration `json:"log_retention,omitzero"`
 	// PurgeInterval is the shortest time between two rewrites of the trees that held taken-down
 	// documents. Default: 6 h.

@@ -1,6 +1,7 @@
 package indexlog
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
@@ -29,13 +30,18 @@ type Writer struct {
 	lines  []slab.Address
 }
 
+// CombineIDs returns the id of the subtree that leaves form.
+func CombineIDs(leaves []Leaf) []byte {
+	first, last := leaves[0].ID, leaves[len(leaves)-1].ID
+	if len(leaves) == 1 {
+		return bytes.Clone(first)
+	}
+	return record.AppendID(nil, first, trie.FindCritBit(first, last))
+}
+
 // WriteLeaves saves leaves, which form a subtree with this digest, as a partition that no later checkpoint extends before it is loaded.
 func (w *Writer) WriteLeaves(treeName string, digest trie.Digest, leaves []Leaf) (*Partition, error) {
-	first, last := leaves[0].ID, leaves[len(leaves)-1].ID
-	partition := &Partition{Subtree: transfer.Subtree{ID: first, Digest: digest}}
-	if len(leaves) > 1 {
-		partition.ID = record.AppendID(nil, first, trie.FindCritBit(first, last))
-	}
+	partition := &Partition{Subtree: transfer.Subtree{ID: CombineIDs(leaves), Digest: digest}}
 	w.encoder.reset()
 	for index := range leaves {
 		partition.ByteCount += leaves[index].ByteCount

@@ -1,6 +1,7 @@
 package nodestore
 
 import (
+	"errors"
 	"slices"
 	"sort"
 
@@ -71,7 +72,7 @@ func appendChunkSubtrees(destination []transfer.Subtree, root node.Reference, ma
 // AppendChunk appends the chunk, of at most about 8 MiB, that request names. request may be untrusted.
 func (v *View) AppendChunk(destination, request []byte) ([]byte, error) {
 	return v.appendResponse(destination, request, func(chunk *transfer.ChunkWriter, kind trie.Kind, partition *indexlog.Partition) error {
-		chunk.Reserve(min(partition.ByteCount, v.snapshot.store.options.ChunkBytes))
+		chunk.Reserve(min(v.snapshot.trees[chunk.TreeName].byteCount, v.snapshot.store.options.ChunkBytes))
 		return v.visitLeaves(treeKey{chunk.TreeName, kind}, partition, chunk.Overlaps, (*leaf.Decoder).ReadEntries, func(entries []trie.Leaf) error {
 			for _, entry := range entries {
 				chunk.AddEntry(entry.Key, entry.Value)
@@ -81,15 +82,24 @@ func (v *View) AppendChunk(destination, request []byte) ([]byte, error) {
 	})
 }
 
-// AppendListing appends the listing of the leaves that request, which may be untrusted, names. It reads only the index.
+// AppendListing appends the listing that request, which may be untrusted, names. It reads only the index.
 func (v *View) AppendListing(destination, request []byte) ([]byte, error) {
-	return v.appendResponse(destination, request, func(listing *transfer.ChunkWriter, _ trie.Kind, partition *indexlog.Partition) error {
+	if len(request) == 0 || request[0] == 0 {
+		return destination, errors.New("listing request has no leaf count, expected at least 1")
+	}
+	return v.appendResponse(destination, request[1:], func(listing *transfer.ChunkWriter, kind trie.Kind, partition *indexlog.Partition) error {
 		store := v.snapshot.store
-		return store.readPartition(store.viewReaders, partition, func(leaves []indexlog.Leaf) error {
-			for index := range leaves {
-				listing.AddLeaf(&leaves[index].Subtree)
-			}
+		groups := indexBuilder{cutter: cutter[indexlog.Leaf]{limit: node.SizeLimit{EntryCount: int(request[0])}, emit: func(leaves []indexlog.Leaf) error {
+			listing.AddSubtree(&transfer.Subtree{ID: indexlog.CombineIDs(leaves), Digest: combineLeaves(kind, leaves)})
 			return listing.CheckSize()
+		}}}
+		return store.readPartition(store.viewReaders, partition, func(leaves []indexlog.Leaf) error {
+			for _, next := range leaves {
+				if err := groups.addLeaf(next); err != nil {
+					return err
+				}
+			}
+			return groups.cutter.finish()
 		})
 	})
 }

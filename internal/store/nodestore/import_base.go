@@ -23,6 +23,9 @@ const (
 	maxKnownEntryBytes = 12 << 20
 )
 
+// listedGroupLeafCount is about the square root of a partition's leaves, which makes the two listings for one change smallest.
+const listedGroupLeafCount = 32
+
 // importBase is what a directory holds before an import. Its partitions may come from different states. All that is reused
 // is checked against the target's hashes, and a damaged record counts as absent.
 type importBase struct {
@@ -83,81 +86,102 @@ func (b *importBase) fillGaps(stored indexlog.Tree) []*indexlog.Partition {
 	return partitions
 }
 
-// narrowDifference removes from the request of d what b has: whole partitions, then the leaves that are in the listing
-// of source, then single entries.
+// differingSubtree is a subtree of the source that the base does not have whole.
+type differingSubtree struct {
+	id []byte
+	// own has the leaves of the base that overlap it.
+	own []indexlog.Leaf
+	// followsPrevious means that no entry lies between it and the previous differing subtree.
+	followsPrevious bool
+}
+
+// narrowDifference removes from the request of d what b has: whole partitions, then the groups of leaves and the leaves that
+// are in the listings of source, then single entries.
 func (b *importBase) narrowDifference(d *chunkDifference, source ChunkSource) error {
-	plan := d.plan
-	// leaves has the leaves of b in each subtree that is not kept, and differing the subtrees that those do not form.
-	leaves := make([][]indexlog.Leaf, len(plan.Subtrees))
-	var differing []int
-	leafCount := 0
-	d.request.Ranges = nil
-	for index, subtree := range plan.Subtrees {
-		partitions := b.findPartitions(plan, subtree.ID)
-		tree := indexlog.Tree{Partitions: partitions}
-		if !b.checksLeaves && len(partitions) > 0 && transfer.CombineDigests(plan.Kind, tree.ListSubtrees()).Hash == subtree.Hash {
-			d.keptPartitions[index] = partitions
-			continue
+	differing, err := b.comparePartitions(d)
+	for _, maxLeafCount := range []byte{listedGroupLeafCount, 1} {
+		if err == nil && slices.ContainsFunc(differing, func(subtree differingSubtree) bool { return len(subtree.own) > 0 }) {
+			differing, err = d.compareListing(source, differing, maxLeafCount)
 		}
-		var err error
-		if leaves[index], err = b.readLeaves(plan.Kind, partitions, subtree.ID, maxBaseLeafCount-leafCount); err != nil {
-			return err
-		}
-		if len(leaves[index]) > 0 && combineLeaves(plan.Kind, leaves[index]).Hash == subtree.Hash {
-			d.keptLeaves = append(d.keptLeaves, leaves[index]...)
-			continue
-		}
-		leafCount += len(leaves[index])
-		differing = append(differing, index)
-		d.request.Ranges = append(d.request.Ranges, transfer.IDRange{FirstID: subtree.ID, LastID: subtree.ID})
 	}
-	if leafCount == 0 {
-		return nil
-	}
-	listing, err := source.FetchListing(d.request.Encode())
 	if err != nil {
 		return err
 	}
-	listed, err := transfer.ReadListing(listing)
-	if err != nil {
-		return fmt.Errorf("%w: listing of tree %q: %w", engine.ErrInvalidChunk, plan.TreeName, err)
-	}
-	d.request.Ranges = nil
-	var stale []indexlog.Leaf
-	for _, index := range differing {
-		stale = d.compareLeaves(stale, plan.Subtrees[index].ID, listed, leaves[index])
-	}
+	d.request.Ranges = listRanges(differing)
 	slices.SortFunc(d.keptLeaves, func(a, b indexlog.Leaf) int { return bytes.Compare(a.ID, b.ID) })
-	d.request.KnownEntries, err = b.readEntries(plan.Kind, stale)
+	var stale []indexlog.Leaf
+	for _, subtree := range differing {
+		if len(subtree.own) > 0 && (len(stale) == 0 || !bytes.Equal(stale[len(stale)-1].ID, subtree.own[0].ID)) {
+			stale = append(stale, subtree.own...)
+		}
+	}
+	d.request.KnownEntries, err = b.readEntries(d.plan.Kind, stale)
 	return err
 }
 
-// compareLeaves keeps or requests each listed leaf of the subtree with subtreeID, in which the base has own. It appends to
-// stale those of own that overlap a requested one.
-func (d *chunkDifference) compareLeaves(stale []indexlog.Leaf, subtreeID []byte, listed []transfer.ListedLeaf, own []indexlog.Leaf) []indexlog.Leaf {
-	extendsRange := false
-	for _, next := range findOverlapping(listed, subtreeID, func(next *transfer.ListedLeaf) []byte { return next.ID }) {
-		// The source may have larger leaves than the author of the manifest.
-		exceedsSubtree := record.GetIDLabel(next.ID).Bits < record.GetIDLabel(subtreeID).Bits
-		if exceedsSubtree {
-			next.ID = subtreeID
+func listRanges(differing []differingSubtree) (ranges []transfer.IDRange) {
+	for _, subtree := range differing {
+		if !subtree.followsPrevious {
+			ranges = append(ranges, transfer.IDRange{FirstID: subtree.id})
 		}
-		overlapping := findOverlapping(own, next.ID, getLeafID)
-		if !exceedsSubtree && len(overlapping) > 0 && next.HasHash(combineLeaves(d.plan.Kind, overlapping).Hash) {
-			d.keptLeaves = append(d.keptLeaves, overlapping...)
-			extendsRange = false
+		ranges[len(ranges)-1].LastID = subtree.id
+	}
+	return ranges
+}
+
+// comparePartitions keeps each subtree of the plan of d that partitions or leaves of b form, and returns the others.
+func (b *importBase) comparePartitions(d *chunkDifference) (differing []differingSubtree, err error) {
+	plan, leafCount := d.plan, 0
+	for index, subtree := range plan.Subtrees {
+		tree := indexlog.Tree{Partitions: b.findPartitions(plan, subtree.ID)}
+		if !b.checksLeaves && len(tree.Partitions) > 0 && transfer.CombineDigests(plan.Kind, tree.ListSubtrees()).Hash == subtree.Hash {
+			d.keptPartitions[index] = tree.Partitions
 			continue
 		}
-		if len(overlapping) > 0 && (len(stale) == 0 || !bytes.Equal(stale[len(stale)-1].ID, overlapping[0].ID)) {
-			stale = append(stale, overlapping...)
+		own, err := b.readLeaves(plan.Kind, tree.Partitions, subtree.ID, maxBaseLeafCount-leafCount)
+		if err != nil {
+			return nil, err
 		}
-		if !extendsRange {
-			d.request.Ranges = append(d.request.Ranges, transfer.IDRange{FirstID: next.ID})
+		if len(own) > 0 && combineLeaves(plan.Kind, own).Hash == subtree.Hash {
+			d.keptLeaves = append(d.keptLeaves, own...)
+			continue
 		}
-		d.request.Ranges[len(d.request.Ranges)-1].LastID = next.ID
-		extendsRange = true
+		leafCount += len(own)
+		differing = append(differing, differingSubtree{id: subtree.ID, own: own})
 	}
-	return stale
+	return differing, nil
+}
+
+// compareListing has source divide each of parents into subtrees of at most maxLeafCount leaves. It keeps those that the
+// base has, and returns the others.
+func (d *chunkDifference) compareListing(source ChunkSource, parents []differingSubtree, maxLeafCount byte) (differing []differingSubtree, err error) {
+	listing, err := source.FetchListing(append([]byte{maxLeafCount}, transfer.Request{TreeName: d.plan.TreeName, Ranges: listRanges(parents)}.Encode()...))
+	if err != nil {
+		return nil, err
+	}
+	listed, err := transfer.ReadListing(listing)
+	if err != nil {
+		return nil, fmt.Errorf("%w: listing of tree %q: %w", engine.ErrInvalidChunk, d.plan.TreeName, err)
+	}
+	for _, parent := range parents {
+		followsPrevious := false
+		for _, next := range findOverlapping(listed, parent.id, func(next *transfer.ListedSubtree) []byte { return next.ID }) {
+			// The source may have larger leaves than the author of the manifest.
+			exceedsParent := record.GetIDLabel(next.ID).Bits < record.GetIDLabel(parent.id).Bits
+			if exceedsParent {
+				next.ID = parent.id
+			}
+			own := findOverlapping(parent.own, next.ID, getLeafID)
+			isKept := !exceedsParent && len(own) > 0 && next.HasHash(combineLeaves(d.plan.Kind, own).Hash)
+			if isKept {
+				d.keptLeaves = append(d.keptLeaves, own...)
+			} else {
+				differing = append(differing, differingSubtree{next.ID, own, followsPrevious})
+			}
+			followsPrevious = !isKept
+		}
+	}
+	return differing, nil
 }
 
 // readLeaves returns those leaves of partitions that overlap the subtree with id. It reads no partition after maxCount leaves.

@@ -58,10 +58,10 @@ func AppendChunk(destination, request []byte, expectedBytes uint64, hasTree func
 	return writer.list.Bytes, nil
 }
 
-// Reserve makes room for entries of byteCount bytes, unless the receiver has most of them.
+// Reserve makes room for a chunk of byteCount bytes, unless the receiver has most of its entries.
 func (w *ChunkWriter) Reserve(byteCount uint64) {
 	if len(w.ordinals) == 0 {
-		w.list.Bytes = slices.Grow(w.list.Bytes, int(byteCount))
+		w.list.Bytes = slices.Grow(w.list.Bytes, max(w.start+int(byteCount)-len(w.list.Bytes), 0))
 	}
 }
 

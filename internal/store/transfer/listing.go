@@ -8,8 +8,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// A listing is formatVersion and a record list with the start of each leaf's hash, by id. Nothing verifies it: a wrong
-// one leads to a chunk that fails.
+// A listing is formatVersion and a record list with the start of each subtree's hash, by id. Nothing verifies it: a wrong
+// one leads to a chunk that fails. Its request is one byte, the greatest number of leaves in a subtree, and a Request.
 
 const (
 	hashPrefixBytes = 8
@@ -17,34 +17,34 @@ const (
 	maxListedCount = 1 << 17
 )
 
-// ListedLeaf is a leaf of the sender.
-type ListedLeaf struct {
+// ListedSubtree is a leaf, or a subtree of a few leaves, of the sender.
+type ListedSubtree struct {
 	ID         []byte
 	hashPrefix [hashPrefixBytes]byte
 }
 
 // HasHash reports whether hash is most likely that of l.
-func (l *ListedLeaf) HasHash(hash trie.Hash) bool {
+func (l *ListedSubtree) HasHash(hash trie.Hash) bool {
 	return l.hashPrefix == [hashPrefixBytes]byte(hash[:])
 }
 
-// AddLeaf appends leaf to a listing, unless it lies outside the requested ranges.
-func (w *ChunkWriter) AddLeaf(leaf *Subtree) {
-	if w.Overlaps(record.GetIDLabel(leaf.ID)) {
-		w.list.Append(leaf.ID, leaf.Hash[:hashPrefixBytes])
+// AddSubtree appends subtree to a listing, unless it lies outside the requested ranges.
+func (w *ChunkWriter) AddSubtree(subtree *Subtree) {
+	if w.Overlaps(record.GetIDLabel(subtree.ID)) {
+		w.list.Append(subtree.ID, subtree.Hash[:hashPrefixBytes])
 	}
 }
 
-// ReadListing returns the leaves of an untrusted listing, which are disjoint and in key order.
-func ReadListing(listing []byte) (leaves []ListedLeaf, err error) {
+// ReadListing returns the subtrees of an untrusted listing, which are disjoint and in key order.
+func ReadListing(listing []byte) (subtrees []ListedSubtree, err error) {
 	var list record.Reader
 	list.Reset(listing)
 	readVersion(&list.Reader)
-	for len(leaves) < maxListedCount && list.Next() {
-		if !record.IsValidID(list.Key) || len(list.Payload) != hashPrefixBytes || len(leaves) > 0 && record.CompareIDs(leaves[len(leaves)-1].ID, list.Key) >= 0 {
-			return nil, fmt.Errorf("listed leaf %x has %d bytes of hash, expected a valid id after the previous one, and %d bytes", list.Key, len(list.Payload), hashPrefixBytes)
+	for len(subtrees) < maxListedCount && list.Next() {
+		if !record.IsValidID(list.Key) || len(list.Payload) != hashPrefixBytes || len(subtrees) > 0 && record.CompareIDs(subtrees[len(subtrees)-1].ID, list.Key) >= 0 {
+			return nil, fmt.Errorf("listed subtree %x has %d bytes of hash, expected a valid id after the previous one, and %d bytes", list.Key, len(list.Payload), hashPrefixBytes)
 		}
-		leaves = append(leaves, ListedLeaf{bytes.Clone(list.Key), [hashPrefixBytes]byte(list.Payload)})
+		subtrees = append(subtrees, ListedSubtree{bytes.Clone(list.Key), [hashPrefixBytes]byte(list.Payload)})
 	}
-	return leaves, list.Finish()
+	return subtrees, list.Finish()
 }

@@ -5,7 +5,7 @@
 // last of some adjacent subtrees. Its chunk is the record list of their entries, without hashes. So each chunk is verified by
 // itself, and any store with the same root can serve it, whatever its layout.
 //
-// A receiver that has an older state narrows a request in two steps. It asks for a listing of the leaves in the subtrees that
+// A receiver that has an older state narrows a request in two steps. It asks for listings of the subtrees that
 // differ, and requests only the leaves that it lacks. It adds a fingerprint of each entry that it has there, and the chunk
 // then refers to those entries. See journal/state-sync.md.
 package transfer

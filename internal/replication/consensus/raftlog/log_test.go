@@ -412,3 +412,63 @@ func TestEndFileOfAnOlderLogCountsOnlyDurableRecords(t *testing.T) {
 		t.Errorf("log has %d entries, expected 0", count)
 	}
 }
+
+// The pages of a fixed size, each read from the first entry, yield every entry once.
+func TestPagesAtByteOffsetsCoverTheLog(t *testing.T) {
+	log, err := Open(vfs.NewMem(), "log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	var entries []*raftpb.Entry
+	totalBytes := 0
+	for index, dataBytes := range []int{0, 5, 300, 88, 1, 1000, 0, 40} {
+		entries = append(entries, &raftpb.Entry{Index: new(uint64(index + 1)), Term: new(uint64(1)), Data: make([]byte, dataBytes)})
+		totalBytes += CountEntryBytes(dataBytes)
+	}
+	if err := log.Write(Batch{Entries: entries}); err != nil {
+		t.Fatal(err)
+	}
+	lastIndex := uint64(len(entries))
+	for pageBytes := 1; pageBytes <= totalBytes; pageBytes++ {
+		var indexes []uint64
+		for offset := 0; offset < totalBytes; offset += pageBytes {
+			previous, excessBytes, skipErr := log.Skip(Base{}, lastIndex, offset)
+			page, err := log.Read(previous.Index, lastIndex, pageBytes-excessBytes)
+			if err := errors.Join(skipErr, err); err != nil {
+				t.Fatal(err)
+			}
+			for _, entry := range page {
+				indexes = append(indexes, entry.GetIndex())
+			}
+		}
+		if !slices.Equal(indexes, []uint64{1, 2, 3, 4, 5, 6, 7, 8}) {
+			t.Fatalf("pages of %d bytes yield the indexes %v, expected each once", pageBytes, indexes)
+		}
+	}
+	for maxBytes, expected := range map[int]uint64{0: 8, CountEntryBytes(40): 7, 1000: 6, totalBytes - 1: 1, totalBytes: 0} {
+		if actual := log.FindTail(int64(maxBytes)); actual != expected {
+			t.Errorf("the tail of %d bytes follows index %d, expected %d", maxBytes, actual, expected)
+		}
+	}
+}
+
+// BenchmarkOpen opens a log of 512 MiB, as each start of a replica does.
+func BenchmarkOpen(b *testing.B) {
+	const entryBytes, entryCount = 512 << 10, 1024
+	directory := b.TempDir()
+	log, err := Open(vfs.Default, directory)
+	for index := uint64(1); index <= entryCount && err == nil; index++ {
+		err = log.Write(Batch{Entries: []*raftpb.Entry{{Index: new(index), Term: new(uint64(1)), Data: make([]byte, entryBytes)}}})
+	}
+	b.SetBytes(entryBytes * entryCount)
+	for err == nil && b.Loop() {
+		if err = log.Close(); err == nil {
+			log, err = Open(vfs.Default, directory)
+		}
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+	log.Close()
+}

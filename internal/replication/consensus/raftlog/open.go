@@ -76,13 +76,14 @@ func (l *Log) loadSegments() error {
 	if len(segments) == 0 {
 		return l.openEndFile(0)
 	}
-	newest, err := l.readSegment(segments[len(segments)-1])
+	var buffer []byte
+	newest, err := l.readSegment(segments[len(segments)-1], &buffer)
 	if errors.Is(err, errTornHead) {
 		// startSegment was interrupted, unless the end file shows otherwise. The next call overwrites the file.
 		if segments = segments[:len(segments)-1]; len(segments) == 0 {
 			return l.openEndFile(formatVersion)
 		}
-		newest, err = l.readSegment(segments[len(segments)-1])
+		newest, err = l.readSegment(segments[len(segments)-1], &buffer)
 	}
 	if err != nil {
 		return err
@@ -102,21 +103,22 @@ func (l *Log) loadSegments() error {
 		l.state = newest.records[len(newest.records)-1].state
 	}
 
-	records, successor := newest.records, newest.head
+	records, successor := [][]entriesRecord{newest.records}, newest.head
 	for segment := l.segment; segment > l.oldestSegment; segment-- {
 		if !slices.Contains(segments, segment-1) {
 			return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.getPath(segment-1))
 		}
-		content, err := l.readSegment(segment - 1)
+		content, err := l.readSegment(segment-1, &buffer)
 		if err != nil {
 			return err
 		}
 		if uint64(content.length) != successor.previousLength {
 			return fmt.Errorf("%w: %s has %d valid bytes, expected %d", ErrCorrupt, l.getPath(segment-1), content.length, successor.previousLength)
 		}
-		records, successor = append(content.records, records...), content.head
+		records, successor = append(records, content.records), content.head
 	}
-	if err := l.indexRecords(records); err != nil {
+	slices.Reverse(records)
+	if err := l.indexRecords(slices.Concat(records...)); err != nil {
 		return err
 	}
 	for _, segment := range segments {
@@ -171,11 +173,11 @@ type segmentContent struct {
 	lastRecord []byte
 }
 
-func (l *Log) readSegment(segment uint64) (segmentContent, error) {
+// readSegment reuses buffer, which the result's lastRecord aliases.
+func (l *Log) readSegment(segment uint64, buffer *[]byte) (segmentContent, error) {
 	path := l.getPath(segment)
-	var data []byte
 	err := diskread.Retry(func() (err error) {
-		data, err = readWholeFile(l.fileSystem, path)
+		*buffer, err = readWholeFile(l.fileSystem, path, *buffer)
 		return err
 	})
 	if errors.Is(err, diskread.ErrUnreadable) {
@@ -184,14 +186,14 @@ func (l *Log) readSegment(segment uint64) (segmentContent, error) {
 	if err != nil {
 		return segmentContent{}, err
 	}
-	content, err := parseSegment(data, segment)
+	content, err := parseSegment(*buffer, segment)
 	if err != nil {
 		return segmentContent{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return content, nil
 }
 
-func readWholeFile(fileSystem vfs.FS, path string) ([]byte, error) {
+func readWholeFile(fileSystem vfs.FS, path string, buffer []byte) ([]byte, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, err
@@ -201,7 +203,7 @@ func readWholeFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data := make([]byte, info.Size())
+	data := slices.Grow(buffer[:0], int(info.Size()))[:info.Size()]
 	_, err = io.ReadFull(file, data)
 	return data, err
 }
