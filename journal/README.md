@@ -109,6 +109,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [An app's screens, and phones](app-screens.md)
 - [Keys that never leave the device](hardware-keys.md)
 - [Cached pages and the outbox](offline.md)
+- [The Go SDK on phones](mobile-binding.md)
 - [One transport policy for both SDKs](client-transport.md)
 - [The TypeScript SDK on the shared transport policy](typescript-transport.md)
 

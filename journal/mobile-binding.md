@@ -1,0 +1,31 @@
+# The Go SDK on phones
+
+## The problem
+
+At 57db603 gobind skipped `Session.Query`, `Write` and `Watch`, because it binds no context, slice, map or iterator. React Native needed 2 s to start the TypeScript verifier, and 0.65 s for each new root.
+[app-screens.md](app-screens.md) has those measurements. A third verifier, in Kotlin or Swift, would be a third place for a wrong answer.
+
+## One shape for all calls
+
+| Option | Why not |
+|---|---|
+| A bound type for each of query, row, operation and result | A feed of 100 posts would cross JNI about a thousand times, and React Native would need a serialization on top anyway. |
+| Blocking methods | Each watch would hold a thread of the app, and cancellation would need a second object for each call. |
+| A callback for each value | No backpressure, and JavaScript cannot acknowledge an outcome before the callback returns. The outbox would remove an entry whose rejection the app never stored. |
+| **`Start`, `Next` and `Cancel`, with JSON** | Method names are checked at run time. The layers hide them. |
+
+`Next` is one `suspendCancellableCoroutine` in Kotlin, one continuation in Swift and one promise in JavaScript. So the code that cannot be compiled here, the React Native module, is four lines.
+
+- An error is JSON in its message. A typed Go error survives the trip through Java, but I could not test that for Swift.
+- A response is pushed in chunks. With whole bodies, the retry policy would take a slow download for a silent replica, and could not stop one above its limit.
+- JNI replaces half a surrogate pair with U+FFFD, so the Kotlin layer refuses one first. A `json` field crosses as text, because the platforms' parsers round numbers.
+- OkHttp's defaults allow five requests to a host, and end a read after 10 s. Five watches would block every other call. The layer lifts both limits.
+- A directory is locked. Android recreates activities, and two sessions on one outbox would overwrite each other's entries.
+- gobind is a tool of the main module. A module of its own would need `go mod tidy` after every change of the SDK's dependencies.
+
+## Testing without a device
+
+gobind's JNI code needs two things of Android: `android/log.h`, and the class `Context` in one signature. With 10 lines in their place it builds for a desktop JVM, so CI runs the code that an AAR contains.
+
+Swift on Linux has no Objective-C. For one run I wrote a module with the API that Swift should import from gobind's header, on C exports of package `mobile`. Against one replica, the layer then wrote, read a feed and
+a typed row, kept a condition on a row with a timestamp, watched, canceled a watch, decoded a rejection and flushed an outbox, all through `URLSession`. That module is my reading of the header, so it is not in the repository, and proves nothing about the real import.

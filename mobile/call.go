@@ -1,0 +1,120 @@
+package mobile
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"github.com/proofjoin/proofjoin"
+)
+
+// Listener receives the answer to one Session.Next, on a thread of Go.
+type Listener interface {
+	// OnNext gets a value, or else an error, or else two empty strings at the end of the call.
+	OnNext(valueJSON, errorJSON string)
+}
+
+// call is a running method. Its goroutine continues after a value only when the next one is requested, so that request
+// acknowledges the value. An outbox relies on this to keep an entry until the app has handled its outcome.
+type call struct {
+	session   *proofjoin.Session
+	arguments string
+	key       *Key
+	ctx       context.Context
+	cancel    context.CancelFunc
+	listeners chan Listener
+	// listener, unless nil, awaits the next value. It belongs to the call's goroutine.
+	listener Listener
+	// turn is closed when the earlier calls that write are in order, and endTurn lets the next one follow.
+	turn    <-chan struct{}
+	endTurn func()
+}
+
+// Start begins method, and returns the id for Next and Cancel. It does not block. key may be nil unless the method signs.
+// The calls of "write" and "enqueue" are in the order of their starts.
+func (s *Session) Start(method, argumentsJSON string, key *Key) int32 {
+	c := &call{session: s.session, arguments: argumentsJSON, key: key, listeners: make(chan Listener), endTurn: func() {}}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.lastID++; s.isClosed {
+		return s.lastID
+	}
+	if method == "write" || method == "enqueue" {
+		previous, own := s.lastTurn, make(chan struct{})
+		c.turn, s.lastTurn = previous, own
+		c.endTurn = sync.OnceFunc(func() {
+			<-previous
+			close(own)
+		})
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	s.calls[s.lastID] = c
+	go c.run(method)
+	return s.lastID
+}
+
+// Next calls listener exactly once, with the next value of call id. It does not block.
+func (s *Session) Next(id int32, listener Listener) {
+	s.mutex.Lock()
+	c := s.calls[id]
+	s.mutex.Unlock()
+	go func() {
+		if c != nil {
+			select {
+			case c.listeners <- listener:
+				return
+			case <-c.ctx.Done():
+			}
+		}
+		listener.OnNext("", encodeError(fmt.Errorf("call %d has ended, or its session is closed: %w", id, context.Canceled)).Error())
+	}()
+}
+
+// Cancel ends call id and frees it. Every call needs this, also one that has ended.
+func (s *Session) Cancel(id int32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c := s.calls[id]; c != nil {
+		c.cancel()
+		delete(s.calls, id)
+	}
+}
+
+func (c *call) run(method string) {
+	defer c.cancel()
+	err := c.runMethod(method)
+	c.endTurn()
+	errorJSON := ""
+	if err != nil {
+		errorJSON = encodeError(err).Error()
+	}
+	if c.waitForListener() == nil {
+		c.listener.OnNext("", errorJSON)
+	}
+}
+
+func (c *call) waitForListener() error {
+	if c.listener == nil {
+		select {
+		case c.listener = <-c.listeners:
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+	}
+	return nil
+}
+
+// yield delivers value, and returns once the next one is requested.
+func (c *call) yield(value any) error {
+	encoded, err := json.Marshal(value)
+	if err == nil {
+		err = c.waitForListener()
+	}
+	if err != nil {
+		return err
+	}
+	c.listener.OnNext(string(encoded), "")
+	c.listener = nil
+	return c.waitForListener()
+}

@@ -1,0 +1,95 @@
+// The React Native entry point against package mobile and a real replica. A child process takes the place of the native module.
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, test } from "node:test";
+import { buildSync } from "esbuild";
+import { from, generateKey, parameter, type Row } from "../src/index.js";
+import { NativeSession } from "../src/native.js";
+import { likePost, putPost } from "../src/social.js";
+import { EXECUTABLE, startProofjoin } from "./processes.js";
+
+const directory = mkdtempSync(join(tmpdir(), "proofjoin-native-"));
+const [bridgePath, clusterDirectory] = [join(directory, "bridge"), join(directory, "cluster")];
+execFileSync("go", ["build", "-C", "../..", "-o", bridgePath, "./mobile/testdata/bridge"]);
+execFileSync(EXECUTABLE, ["cluster", "init", "--dir", clusterDirectory, "--replicas", "1", "--memory", "512MiB"], { stdio: "pipe" });
+const cluster = await startProofjoin(["cluster", "up", "--dir", clusterDirectory], /^ready/);
+const bridge = spawn(bridgePath, [join(clusterDirectory, "cluster.json"), join(clusterDirectory, "admin.key"), join(directory, "storage")]);
+after(async () => {
+  bridge.kill();
+  await cluster.stop();
+  rmSync(directory, { recursive: true });
+});
+
+const resolvers: ((result: never) => void)[] = [];
+createInterface(bridge.stdout).on("line", (line) => {
+  const [number, result] = JSON.parse(line) as [number, never];
+  resolvers[number]?.(result);
+});
+
+function send<T>(request: object): Promise<T> {
+  return new Promise((resolve) => bridge.stdin.write(JSON.stringify({ ...request, number: resolvers.push(resolve) - 1 }) + "\n"));
+}
+
+const session = new NativeSession({
+  start: (method, text) => send({ function: "start", method, arguments: text }),
+  next: (id) => send({ function: "next", id }),
+  cancel: (id) => send({ function: "cancel", id }),
+});
+
+const createPost = (id: string, topic: string, text = id) => putPost({ id, owner: "admin", topic, text });
+
+test("operations and templates of the SDK work, and a cached page is marked", async () => {
+  const [key, recoveryKey] = [generateKey("ann").publicKey, generateKey("ann").publicKey];
+  const receipt = await session.write([createPost("a", "read"), { kind: "create_account", owner: "ann", keys: [key], recoveryKey }]);
+  const query = { template: from("$accounts").where("owner", "eq", parameter("owner")).template, parameters: { owner: "ann" } };
+  const { page, info } = await session.query<Row>(query);
+  assert.deepEqual([page.recovery_key, info.cached, info.height >= receipt.height], [recoveryKey, false, true]);
+  const cached = await session.query<Row>(query, { cachedMaxAgeMs: 60_000 });
+  assert.deepEqual([cached.page, cached.info.cached], [page, true]);
+  await assert.rejects(session.readFeed({ topic: "read" }, { cachedMaxAgeMs: 60_000 }), { code: "not_cached" });
+  await assert.rejects(session.write([createPost("b", "read", "\ud83d")]), { code: "invalid_request" });
+  await assert.rejects(session.write([likePost("admin", "a"), { kind: "check", collection: "posts", fields: { id: "a" }, if: "absent" }]), {
+    code: "write_rejected",
+    reason: "condition_failed",
+    operationIndex: 1,
+  });
+});
+
+test("a watch yields changes until its signal aborts", async () => {
+  const controller = new AbortController();
+  const pages: string[][] = [];
+  for await (const { posts } of session.watchFeed({ topic: "watch" }, { signal: controller.signal })) {
+    if (pages.push(posts.map(({ id }) => id)) === 1) await session.write([createPost("w", "watch")]);
+    else setTimeout(controller.abort.bind(controller), 50);
+  }
+  assert.deepEqual(pages, [[], ["w"]]);
+});
+
+test("entries keep the order of their calls, and stay until their outcomes are handled", async () => {
+  const labels = ["x", "y", "z"];
+  assert.deepEqual(
+    await Promise.all(labels.map((label) => session.enqueue("admin", label, [createPost("o", "outbox", label)]))),
+    [1, 2, 3],
+  );
+  await session.cancelEntry("admin", 3);
+  await assert.rejects(
+    session.flush("admin", () => Promise.reject(new Error("the app failed"))),
+    /the app failed/,
+  );
+  const outcomes: string[] = [];
+  await session.flush("admin", ({ label, reason }) => outcomes.push(label + reason));
+  const [post] = (await session.readFeed({ topic: "outbox" })).posts;
+  assert.deepEqual([outcomes, await session.listPending("admin"), post && !post.deleted && post.text], [["x", "y", "zcanceled"], [], "y"]);
+});
+
+test("the entry point loads no cryptography", () => {
+  const { metafile } = buildSync({ entryPoints: ["src/native.ts"], bundle: true, write: false, metafile: true, treeShaking: false });
+  assert.deepEqual(
+    Object.keys(metafile.inputs).filter((path) => path.includes("node_modules")),
+    [],
+  );
+});
