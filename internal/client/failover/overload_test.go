@@ -201,6 +201,19 @@ func TestNoSmallWriteWaitsInALastingOverload(t *testing.T) {
 	}
 }
 
+// The first receipt after the outage takes 1.5 s, and the calls have emptied the budget.
+func TestOldestWritesOutlastAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const outage, receiptTime = 6 * time.Second, 1500 * time.Millisecond
+		replicas, pool := newWriteFleet(t, 4)
+		replicas.setFault(4, refuse(api.Unavailable))
+		time.AfterFunc(outage, func() { replicas.setFault(4, answerAfter(receiptTime, "valid", nil)) })
+		if failureCount, maxLatency := offerLoad(t.Context(), pool, 2*maxInFlight); failureCount > 0 {
+			t.Errorf("%d calls failed and the longest took %v, expected none to fail", failureCount, maxLatency)
+		}
+	})
+}
+
 // The backlog of an outage is six times the limit of attempts, and new calls take 70% of the capacity.
 func TestBriefStallDelaysNoReadByMuchMoreThanItsLength(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

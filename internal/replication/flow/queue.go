@@ -304,8 +304,8 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 }
 
 // getRank returns the time from which a request counts as waiting, in units of rankResolution. After an outage the retries arrive in any order, and
-// the calls that began first would time out behind later ones. So a request moves ahead by the age of its call, up to the
-// length of the outage. An overload ends that credit, so a short timeout gains nothing while writes are refused.
+// the calls that began first would time out behind later ones. So a request moves ahead by the age of its call, up to twice the
+// length of the outage, since a retry follows that late. An overload ends that credit, so a short timeout gains nothing while writes are refused.
 func (q *Queue) getRank(from *request) int64 {
 	if from.origin.Deadline.IsZero() {
 		return from.arrival.UnixNano() / int64(rankResolution)
@@ -315,7 +315,7 @@ func (q *Queue) getRank(from *request) int64 {
 		outage = max(outage, min(gap, maxStall)) // It has not ended yet.
 	}
 	age := max(callTimeout-from.origin.Deadline.Sub(from.arrival), 0)
-	return from.arrival.Add(-min(age, outage)).UnixNano() / int64(rankResolution)
+	return from.arrival.Add(-min(age, 2*outage)).UnixNano() / int64(rankResolution)
 }
 
 // advancePredecessors moves the earlier writes of an account ahead with added. If added waited for them instead, so would
