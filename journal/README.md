@@ -86,6 +86,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The leader limits execution time, which the voters report](execution-credit.md)
 - [Splitting a large write across blocks](split-writes.md)
 - [A review of the flow control: its tests, its regressions and a leaking gate](flow-review.md)
+- [Regressions of the window of execution time: slow start, the cost floor and prompt refusals](flow-regressions.md)
 
 ## Serving
 

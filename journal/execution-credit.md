@@ -4,7 +4,7 @@
 ([window-limits.md](window-limits.md)), so each new scenario had added a rule: probes of the delay, recurring stalls, saturation, an estimate in the heartbeats. Block sizes and jobs had a controller each.
 Seven tests of known issues came from that. The last commit with the old rule is 8db455e, in `flow/window.go`, `flow/stalls.go`, `replica/block_size.go` and `replica/job_pacer.go`.
 
-**Decision.** The [allowances](metering.md) of the uncertified blocks, at the cost that the quorum reports, take at most 700 ms plus one block interval. [flow-control.md](../docs/flow-control.md) has the rule, and [flow-review.md](flow-review.md) a review with more seeds.
+**Decision.** The [allowances](metering.md) of the uncertified blocks, at the cost that the quorum reports, take at most 700 ms plus one block interval. [flow-control.md](../docs/flow-control.md) has the rule, and [flow-review.md](flow-review.md) a review with more seeds. [flow-regressions.md](flow-regressions.md) fixes what became worse.
 
 ## Options, in the model
 
