@@ -91,6 +91,8 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 ## Serving
 
 - [The read path](read-path.md)
+- [The CPU of a feed on the node store](feed-cpu.md)
+- [Compressing responses](response-compression.md)
 - [The event loop](event-loop.md)
 - [Overload control](overload-control.md)
 - [Tuning the whole replica](performance.md)

@@ -54,6 +54,9 @@ AVX-512 costs the same for any number of messages, so it takes a batch only if S
 Nothing ran on AMD. Zen 5 gets the first rule. Timing the kernels at start would need no table, but a busy host would choose differently from run to run.
 `GODEBUG=cpu.avx512f=off` leaves SHA-NI, and `cpu.avx2=off` the portable version.
 
+`Hasher` has since moved to 8 lanes of 256 bits, because it runs in [short bursts](verifier-speed.md#batches). It takes that kernel from 5 messages on, and from 7 on Zen 4 (estimated).
+The portable version now reads the chaining value, because clients on arm64 use it.
+
 ## Wrong guesses
 
 - I expected two interleaved SHA-NI streams to run twice as fast as one. On this CPU they gain 10 to 15%. Most of the gain over `crypto/sha256` is the absence of its

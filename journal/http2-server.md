@@ -141,3 +141,23 @@ At three times the capacity, 1,000 connections got 108, 101 and 75% of it, and 4
 - The first memory figures for waits equalled those of idle connections. Those waits named an old height, and had returned at once.
 
 Go's client, Chromium and scripted frames run in the tests. curl, Node's `http2` and the GOAWAY after 90 s of idleness were checked once by hand. Safari, Firefox and OkHttp have not run, and the path for macOS is only compiled.
+
+## Review
+
+A reader who had not written the handler looked for wrong answers, leaks, stalls of flow control and unbounded memory. Each finding first got a test that failed.
+
+| Finding | Kind |
+|---|---|
+| [A canceled wait kept its share](bugs/canceled-wait-kept-its-share.md) | A leak, for up to 30 s |
+| [A stream evicted its own connection](bugs/stream-evicted-its-own-connection.md) | A failed request |
+| [Indexed header fields held the event loop](bugs/indexed-headers-held-the-event-loop.md) | A stall of other clients |
+| [One large header ended the other streams](bugs/large-header-ended-other-streams.md) | Failed requests of other clients |
+
+No wrong answer, lost wake-up or unbounded buffer was found. New tests grant random windows only once one is used up, upload several connection windows at once, and require that the
+gauges of connections and transfers return to 0 after all scripted and random frames. I suspected that TLS key updates could grow the record queue inside one read, but `crypto/tls` refuses the 17th in a row.
+
+Left as they are:
+
+- After GOAWAY, the socket closes 1 s after the kernel has taken the last response. A slow client that is still reading may then get a reset, and repeats the request. This is from reading the code.
+- A read whose stream is reset while it is queued still builds its proof.
+- Each renewal of an exhausted connection window wakes all of its streams, at most 256.
