@@ -52,7 +52,7 @@ func TestEvictionKeepsABusyLeafWithoutAPrunedForm(t *testing.T) {
 		}) != 0 {
 			t.Fatalf("the lookup after %d ticks took a disk read, expected the leaf to be cached", tickCount)
 		}
-		stepTickCount, err := store.evictor.runStep(1, true)
+		stepTickCount, err := store.evictor.runStep(func() int64 { return 1 }, true)
 		requireNoError(t, err)
 		tickCount += stepTickCount
 	}

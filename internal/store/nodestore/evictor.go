@@ -17,14 +17,18 @@ import (
 // writer's place only to change the links.
 type evictor struct {
 	store *Store
-	// stepMutex is held for the whole of a step, and guards the next five fields.
-	stepMutex  sync.Mutex
-	policy     evictionPolicy
-	builder    fragment.Builder
-	allocator  slab.HeapCache
-	deltaSweep sweep
+	// Each step holds stepMutex for reading from start to end, so a lock of it waits for all steps.
+	stepMutex sync.RWMutex
+	// selectionMutex guards the next four fields, and the hand of the leafTable.
+	selectionMutex sync.Mutex
+	policy         evictionPolicy
+	builder        fragment.Builder
+	allocator      slab.HeapCache
+	deltaSweep     sweep
+	// selectedBytes is the size that the steps in progress are about to free.
+	selectedBytes atomic.Int64
 	// reportedBytes is the count of written bytes at which the evictor last woke the cleaner.
-	reportedBytes int64
+	reportedBytes atomic.Int64
 	// evictionCount is the sum of the arguments of Store.recordEvictions.
 	evictionCount atomic.Int64
 	// isBlocked means that the last step could not write a leaf.
@@ -40,7 +44,20 @@ func (e *evictor) initialize(store *Store) {
 // retryDelay follows a failure of background work.
 const retryDelay = time.Second
 
+// getUnselectedBytes returns the size of the leaves that should be evicted and that no step has selected, or at most 0.
+func (e *evictor) getUnselectedBytes() int64 {
+	return e.store.cache.getExcessBytes() - e.selectedBytes.Load()
+}
+
+// run has two workers, so that one selects leaves while the other waits for the disk or for a commit.
 func (e *evictor) run(ctx context.Context) {
+	var workers sync.WaitGroup
+	workers.Go(func() { e.runWorker(ctx) })
+	e.runWorker(ctx)
+	workers.Wait()
+}
+
+func (e *evictor) runWorker(ctx context.Context) {
 	c := &e.store.cache
 	for {
 		select {
@@ -48,11 +65,11 @@ func (e *evictor) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if c.getExcessBytes() <= 0 {
+		if e.getUnselectedBytes() <= 0 {
 			continue
 		}
 		// Going a little further makes the steps long enough to be worth the wait for the writer.
-		err := e.evictLeaves(ctx, func() int64 { return c.getExcessBytes() + c.limitBytes/512 })
+		err := e.evictLeaves(ctx, func() int64 { return e.getUnselectedBytes() + c.limitBytes/512 })
 		if e.isBlocked.Store(err != nil); err != nil && ctx.Err() == nil {
 			e.store.options.Logger.Error("eviction failed", "error", err)
 			engine.Sleep(ctx, retryDelay)
@@ -66,53 +83,66 @@ func (e *evictor) run(ctx context.Context) {
 func (e *evictor) evictLeaves(ctx context.Context, getExcessBytes func() int64) (err error) {
 	// An idle leaf is gone after two lifetimes in each form.
 	for tickCount := 0; tickCount <= 10*maxHalfTickCount && ctx.Err() == nil; {
-		excessBytes := getExcessBytes()
-		if excessBytes <= 0 {
+		if getExcessBytes() <= 0 {
 			return nil
 		}
-		stepTickCount, stepErr := e.runStep(excessBytes, err == nil)
+		stepTickCount, stepErr := e.runStep(getExcessBytes, err == nil)
 		err = cmp.Or(err, stepErr)
 		tickCount += stepTickCount
 	}
 	return err
 }
 
-// runStep evicts about excessBytes, and returns the number of ticks that have passed. Unless canWrite, it passes over the leaves that need a new record.
-func (e *evictor) runStep(excessBytes int64, canWrite bool) (tickCount int, err error) {
-	e.stepMutex.Lock()
-	defer e.stepMutex.Unlock()
-	s, c := e.store, &e.store.cache
+// runStep evicts about the result of getExcessBytes, and returns the number of ticks that have passed. Unless canWrite, it passes
+// over the leaves that need a new record.
+func (e *evictor) runStep(getExcessBytes func() int64, canWrite bool) (tickCount int, err error) {
+	e.stepMutex.RLock()
+	defer e.stepMutex.RUnlock()
+	s := e.store
 	latest, pin, err := s.pinLatest()
 	if err != nil {
 		return maxHalfTickCount, err
 	}
 	defer pin.Release()
-	remainingBytes := min(excessBytes, max(c.limitBytes/32, maxStepBytes))
-	var updates []leafUpdate
+	updates, selectedBytes, tickCount := e.selectLeaves(latest, getExcessBytes, canWrite)
+	err = s.writeRecords(updates, s.evictedStream)
+	s.applyUpdates(updates)
+	e.selectedBytes.Add(-selectedBytes)
+	e.wakeCleanerIfDue()
+	return tickCount, err
+}
+
+// selectLeaves is the first part of runStep. It adds selectedBytes to e.selectedBytes.
+func (e *evictor) selectLeaves(latest *Snapshot, getExcessBytes func() int64, canWrite bool) (updates []leafUpdate, selectedBytes int64, tickCount int) {
+	e.selectionMutex.Lock()
+	defer e.selectionMutex.Unlock()
+	c := &e.store.cache
+	stepBytes := min(getExcessBytes(), max(c.limitBytes/64, maxStepBytes))
+	if stepBytes <= 0 {
+		return nil, 0, 0
+	}
 	tickCount = c.leaves.advanceHand(func(due dueLeaf) bool {
 		if verdict := e.policy.visitLeaf(due); verdict != keepLeaf && (canWrite || due.stub.GetLocation() != 0) {
 			update, freedBytes := e.planEviction(due, verdict, canWrite)
 			updates = append(updates, update)
-			remainingBytes -= freedBytes
+			selectedBytes += freedBytes
 		}
-		return remainingBytes > 0
+		return selectedBytes < stepBytes
 	})
 	e.allocator.ReturnSpareBlocks()
+	e.selectedBytes.Add(selectedBytes)
 	if canWrite && c.getExcessDeltaBytes() > 0 {
-		updates = e.appendDeltaMerges(updates, latest, min(excessBytes, maxStepBytes))
+		updates = e.appendDeltaMerges(updates, latest, min(stepBytes, maxStepBytes))
 	}
-	err = s.writeRecords(updates, s.evictedStream)
-	s.applyUpdates(updates)
-	e.wakeCleanerIfDue()
-	return tickCount, err
+	return updates, selectedBytes, tickCount
 }
 
 // wakeCleanerIfDue wakes the cleaner once a sixteenth of the garbage that it always allows has been written. Each wake lists
 // all segments, and most steps write little or nothing.
 func (e *evictor) wakeCleanerIfDue() {
 	s := e.store
-	if writtenBytes := s.segments.GetStatistics().WrittenBytes; writtenBytes-e.reportedBytes > s.cleaner.getMinGarbageBytes()/16 {
-		e.reportedBytes = writtenBytes
+	if writtenBytes := s.segments.GetStatistics().WrittenBytes; writtenBytes-e.reportedBytes.Load() > s.cleaner.getMinGarbageBytes()/16 {
+		e.reportedBytes.Store(writtenBytes)
 		s.cleaner.wake.Send()
 	}
 }

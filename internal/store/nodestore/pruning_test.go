@@ -151,7 +151,7 @@ func TestPathsOfAPrunedLeafExpireIndividually(t *testing.T) {
 		t.Fatalf("two entries took %d disk reads, expected them to share a leaf", readCount)
 	}
 	for range 20 {
-		_, err := store.evictor.runStep(1, true)
+		_, err := store.evictor.runStep(func() int64 { return 1 }, true)
 		requireNoError(t, err)
 		if readCount := countGetReads(1); readCount != 0 {
 			t.Fatalf("the path in use took %d disk reads, expected 0", readCount)

@@ -191,7 +191,7 @@ func (t *segmentTable) takeExpired(firstVersion uint32) (expired []uint32, hasRe
 // of the evictor or of the cleaner, append records before they are counted. A checkpoint does too, so the caller holds checkpointMutex.
 func (s *Store) listSettledSegments() []segmentState {
 	sealed := s.segments.ListSealed()
-	for _, mutex := range []*sync.Mutex{&s.evictor.stepMutex, &s.cleaner.stepMutex, &s.writerMutex} {
+	for _, mutex := range []sync.Locker{&s.evictor.stepMutex, &s.cleaner.stepMutex, &s.writerMutex} {
 		mutex.Lock()
 		mutex.Unlock() //nolint:staticcheck // It only waits for the present holder.
 	}

@@ -111,7 +111,8 @@ func (s *stressedStore) checkCheckpoint(t *testing.T, g generator) {
 }
 
 func (s *stressedStore) runEvictorStep(t *testing.T, g generator) {
-	_, err := s.evictor.runStep(g.Int64N(20<<10)+1, true)
+	excessBytes := g.Int64N(20<<10) + 1
+	_, err := s.evictor.runStep(func() int64 { return excessBytes }, true)
 	requireNoError(t, err)
 }
 
