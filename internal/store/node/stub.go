@@ -39,6 +39,8 @@ type Stub struct {
 	deltaBytes uint16
 	// CacheSlot belongs to the store, which lists the cached leaves. It is 0 in a new stub.
 	CacheSlot uint32
+	// MissTime belongs to the store, which admits the leaves that queries miss again soon. It is 0 in a new stub.
+	MissTime atomic.Uint32
 }
 
 // UsedFlag is the bit of Stub.Usage that each read of the cached leaf sets.

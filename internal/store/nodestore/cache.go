@@ -26,6 +26,8 @@ type cache struct {
 	leaves                leafTable
 	// loadingBytes is the estimated size of the leaves that are being read for the cache.
 	loadingBytes atomic.Int64
+	// missedBytes is the size of all leaves that queries have missed. It is the clock of node.Stub.MissTime.
+	missedBytes atomic.Int64
 	// commitBytes estimates the size of the blocks that the next commit replaces.
 	commitBytes atomic.Int64
 	// commitTime is that of the last commit. Store.writerMutex guards it.
@@ -97,6 +99,15 @@ func (c *cache) recordCommit(now time.Time, replacedBytes, turnoverBytes int64) 
 // evicts another, whose memory is free only some blocks later. So caching every miss can leave no memory for the leaves in use.
 func (c *cache) isCongested() bool {
 	return c.retiredBytes.Load() > (c.getMaxUsedBytes()-c.indexBytes.Load())/4
+}
+
+// admitQueryLoad records a query's miss of stub, and reports whether its leaf is worth caching. A congested cache takes only a leaf
+// that was missed so recently that it would still be cached, had every miss been.
+func (c *cache) admitQueryLoad(stub *node.Stub) bool {
+	const unitBytes = 4 << 10
+	now := uint32(c.missedBytes.Add(estimateCachedBytes(stub))/unitBytes) | 1
+	previous := stub.MissTime.Swap(now)
+	return !c.isCongested() || previous != 0 && int64(now-previous)*unitBytes < c.limitBytes/4
 }
 
 // reserveLoad counts a load of byteCount bytes until finishLoad, unless all blocks would then exceed maxBytes.

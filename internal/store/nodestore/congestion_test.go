@@ -23,6 +23,22 @@ func openCongested(t *testing.T) *Store {
 	return store
 }
 
+func TestCongestedCacheAdmitsALeafAtItsSecondMiss(t *testing.T) {
+	store := openCongested(t)
+	keys := [][]byte{getNumberKey(numberCount / 2), getNumberKey(numberCount/2 + 1)} // One key would load only its path.
+	for index, expected := range []int64{1, 1, 0} {
+		if actual := countReads(store, func() {
+			requireNoError(t, store.Latest().VisitValues("numbers", keys, func(keyIndex int, value trie.Value) {
+				if len(value) < bodyBytes {
+					t.Errorf("key %x has value %x, expected at least %d bytes", keys[keyIndex], value, bodyBytes)
+				}
+			}))
+		}); actual != expected {
+			t.Errorf("lookup %d took %d disk reads, expected %d", index, actual, expected)
+		}
+	}
+}
+
 func TestCommitInACongestedCacheRetainsNoLoadedLeaf(t *testing.T) {
 	store := openCongested(t)
 	var numbers []int

@@ -132,6 +132,7 @@ func (m *leafMerger) writeRecords(snapshot *Snapshot, merges []leafMerge) error 
 func (m *leafMerger) writeTreeRecords(snapshot *Snapshot, tree treeKey, merges []leafMerge) error {
 	source, writer := takeSource(snapshot, tree, mergeRead), m.store.takeLeafWriter()
 	defer source.release()
+	source.reusesMemory = true
 	defer writer.release()
 	var stubs []*node.Stub
 	for _, merge := range merges {

@@ -183,7 +183,8 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 	}
 	// A leaf that was used after its selection may have been prefetched for the next commit.
 	isIdle := update.stub.Usage.Load()&node.UsedFlag == 0
-	if !update.evicts || !isIdle || stub.GetLocation() == 0 {
+	// The other worker of the evictor may have evicted it.
+	if !update.evicts || !isIdle || !isCached(stub) || stub.GetLocation() == 0 {
 		return
 	}
 	subtree := stub.Subtree.Load()

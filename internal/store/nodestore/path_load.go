@@ -16,7 +16,7 @@ func (s *source) prefersPath(stub *node.Stub, key []byte) bool {
 	if s.snapshot.view != nil || stub.Pruned.Load() != 0 || stub.GetCount() == 1 || !s.snapshot.store.cache.isNearTarget() {
 		return false
 	}
-	return s.purpose == queryRead || s.CanChangePath(stub, key)
+	return s.isQuery() || s.CanChangePath(stub, key)
 }
 
 // CanChangePath implements node.PathSource. It assumes a change of up to one and a half times the size of the mean entry.

@@ -12,6 +12,7 @@ type Prover struct {
 }
 
 // Reset starts a new proof. Call Reset(nil) before a prover is pooled, so that it retains no leaves.
+// The keys and values of the previous proof become invalid.
 func (p *Prover) Reset(snapshot *Snapshot) {
 	p.Prover.Reset(nil)
 	for _, used := range p.proven.sources {
@@ -31,6 +32,7 @@ type provenSnapshot struct {
 
 func (p *provenSnapshot) GetQueryTree(name string) prover.Tree {
 	reader, source := Tree{p.snapshot, p.snapshot.trees[name], queryRead}.open()
+	source.reusesMemory = true
 	p.sources = append(p.sources, source)
 	return reader
 }

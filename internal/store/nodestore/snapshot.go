@@ -79,13 +79,8 @@ func (s *Snapshot) Tree(name string) Tree { return Tree{s, s.trees[name], execut
 
 // CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.
 func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found bool, err error) {
-	pin, err := s.Pin()
-	if err != nil {
-		return nil, false, err
-	}
-	defer pin.Release()
-	value, found, err = Tree{s, s.trees[name], queryRead}.Get(key)
-	return bytes.Clone(value), found, err
+	err = s.VisitValues(name, [][]byte{key}, func(_ int, stored trie.Value) { value, found = bytes.Clone(stored), stored != nil })
+	return value, found, err
 }
 
 // VisitValues calls visit with the index of each of keys and its value, or nil if it is absent. A value is valid only during
@@ -96,7 +91,10 @@ func (s *Snapshot) VisitValues(name string, keys [][]byte, visit func(index int,
 		return err
 	}
 	defer pin.Release()
-	values, err := Tree{s, s.trees[name], queryRead}.GetAll(make([]trie.Value, 0, len(keys)), keys)
+	reader, source := Tree{s, s.trees[name], lookupRead}.open()
+	defer source.release()
+	source.reusesMemory = true
+	values, err := reader.GetAll(make([]trie.Value, 0, len(keys)), keys)
 	if err != nil {
 		return err
 	}

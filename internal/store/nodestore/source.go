@@ -31,6 +31,8 @@ const (
 	// prefetchRead is executionRead for Batch.prefetchLeaves. Its many reads must not delay the dependent ones of the next execution.
 	prefetchRead
 	queryRead
+	// lookupRead is queryRead without its priority at the disk, for the admission of writes.
+	lookupRead
 	backgroundRead
 	// mergeRead caches nothing, because the stub is about to be replaced.
 	mergeRead
@@ -46,6 +48,8 @@ type source struct {
 	purpose  readPurpose
 	// requiresCache makes a load fail with errCacheFull if it cannot be cached, which would make a prefetch useless.
 	requiresCache bool
+	// reusesMemory means that no key or value is used after release.
+	reusesMemory bool
 	// budgetBytes, unless nil, is the size that this and other sources may still load. Beyond it, a load fails with errCacheFull.
 	budgetBytes *atomic.Int64
 	// unlisted has the stubs that are in no snapshot, and so must stay out of the leafTable.
@@ -57,7 +61,7 @@ type source struct {
 
 	// mutex guards the fields below during a call of LoadSubtrees.
 	mutex        sync.Mutex
-	private      []*node.HeapAllocator
+	private      []node.Allocator
 	privateBytes int64
 }
 
@@ -71,10 +75,15 @@ func takeSource(snapshot *Snapshot, tree treeKey, purpose readPurpose) *source {
 	return s
 }
 
-// release ends the use of the references that s has returned. Keys and values stay valid.
+// release ends the use of the references that s has returned. Keys and values stay valid, unless s.reusesMemory.
 func (s *source) release() {
 	if s.reservedBytes > 0 {
 		s.snapshot.store.cache.finishLoad(s.reservedBytes)
+	}
+	for _, allocator := range s.private {
+		if scratch, isScratch := allocator.(*scratchAllocator); isScratch {
+			scratch.release()
+		}
 	}
 	*s = source{}
 	sources.Put(s)
@@ -87,6 +96,8 @@ func (s *source) getReaders() *engine.ReaderPool {
 		return store.viewReaders
 	case s.purpose == executionRead:
 		return store.executionReaders
+	case s.purpose == lookupRead:
+		return store.lookupReaders
 	case s.purpose == queryRead:
 		return store.proverReaders
 	case s.purpose == backgroundRead || s.purpose == mergeRead:
@@ -94,6 +105,8 @@ func (s *source) getReaders() *engine.ReaderPool {
 	}
 	return store.commitReaders
 }
+
+func (s *source) isQuery() bool { return s.purpose == queryRead || s.purpose == lookupRead }
 
 // getMaxUsedBytes returns the size of all blocks up to which s caches leaves.
 func (s *source) getMaxUsedBytes() int64 {
@@ -117,6 +130,8 @@ type leafLoad struct {
 	// pruned, unless nil, may get a pruned leaf that covers key, in place of result.
 	pruned *node.Reference
 	key    []byte
+	// isPrivate means that the leaf stays out of the cache.
+	isPrivate bool
 }
 
 func (l *leafLoad) hasPath() bool { return l.pruned != nil && *l.pruned != 0 }
@@ -204,11 +219,12 @@ func getBatchLength(loads []leafLoad) int {
 }
 
 func (s *source) loadBatch(loads []leafLoad) error {
-	store, byteCount := s.snapshot.store, estimateLoadBytes(loads)
-	isCached := store.cache.reserveLoad(byteCount, s.getMaxUsedBytes())
-	if isCached {
-		defer store.cache.finishLoad(byteCount)
-	} else if s.requiresCache {
+	store := s.snapshot.store
+	cachedBytes, privateBytes := s.admitLoads(loads)
+	if cachedBytes > 0 {
+		defer store.cache.finishLoad(cachedBytes)
+	}
+	if privateBytes > 0 && s.requiresCache {
 		return errCacheFull
 	}
 	reader := takeLeafReader()
@@ -226,14 +242,18 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	builder.Kind = s.tree.kind
 	builder.Limit = store.limits.Fragment
 	builder.AllowsSparse = store.prefersSparse()
-	if !isCached {
-		builder.Allocator = s.newPrivateAllocator(byteCount)
-		err = s.loadPaths(reader, loads, contents, false)
+	if privateBytes > 0 {
+		builder.Allocator = s.newPrivateAllocator(privateBytes)
+		if cachedBytes == 0 {
+			err = s.loadPaths(reader, loads, contents, false)
+		}
 		for index := 0; index < len(loads) && err == nil; index++ {
-			if !loads[index].hasPath() {
+			if loads[index].isPrivate && !loads[index].hasPath() {
 				*loads[index].result, err = reader.decoder.DecodeLeaf(loads[index].stub, contents[index], builder)
 			}
 		}
+	}
+	if cachedBytes == 0 || err != nil {
 		return err
 	}
 	reader.allocator.Heap = store.cache.memory
@@ -242,7 +262,7 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	listed := make([]*node.Stub, 0, segment.MaxBatchLength)
 	err = s.loadPaths(reader, loads, contents, true)
 	for index := 0; index < len(loads) && err == nil; index++ {
-		if loads[index].hasPath() {
+		if loads[index].isPrivate || loads[index].hasPath() {
 			continue
 		}
 		stub := loads[index].stub
@@ -252,6 +272,24 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	}
 	store.cache.leaves.recordChanges(s.tree, listed, nil)
 	return err
+}
+
+// admitLoads sets isPrivate in each of loads, and reserves the cachedBytes of the others. A path is private only if all loads are.
+func (s *source) admitLoads(loads []leafLoad) (cachedBytes, privateBytes int64) {
+	cache, totalBytes := &s.snapshot.store.cache, estimateLoadBytes(loads)
+	for index := range loads {
+		load := &loads[index]
+		if load.isPrivate = s.isQuery() && load.pruned == nil && !cache.admitQueryLoad(load.stub); load.isPrivate {
+			privateBytes += estimateCachedBytes(load.stub)
+		}
+	}
+	if cache.reserveLoad(totalBytes-privateBytes, s.getMaxUsedBytes()) {
+		return totalBytes - privateBytes, privateBytes
+	}
+	for index := range loads {
+		loads[index].isPrivate = true
+	}
+	return 0, totalBytes
 }
 
 // cacheLeaf decodes the leaf of stub into r.allocator, and returns the subtree that stub has cached. That stays valid for the
@@ -283,10 +321,13 @@ func (r *leafReader) installLeaf(stub *node.Stub, loaded node.Reference) node.Re
 	return loaded
 }
 
-func (s *source) newPrivateAllocator(byteCount int64) *node.HeapAllocator {
+func (s *source) newPrivateAllocator(byteCount int64) node.Allocator {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	allocator := new(node.HeapAllocator)
+	var allocator node.Allocator = new(node.HeapAllocator)
+	if s.reusesMemory {
+		allocator = new(scratchAllocator)
+	}
 	s.private = append(s.private, allocator)
 	s.privateBytes += byteCount
 	return allocator

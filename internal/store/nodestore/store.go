@@ -48,7 +48,7 @@ type Store struct {
 	indexStreams                         indexlog.Streams
 	hotStream, evictedStream, coldStream *segment.Stream
 	// Each kind of reader has its own limit, so that neither a burst of queries nor background work delays the others.
-	commitReaders, executionReaders, proverReaders, viewReaders, backgroundReaders *engine.ReaderPool
+	commitReaders, executionReaders, proverReaders, lookupReaders, viewReaders, backgroundReaders *engine.ReaderPool
 
 	latest atomic.Pointer[Snapshot]
 	// writerMutex is held for the whole of a commit, and for each change of the latest snapshot's links and locations.
