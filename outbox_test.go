@@ -85,7 +85,7 @@ func TestOutboxAcceptsWritesOfflineAndReportsEachOutcome(t *testing.T) {
 		requireOutcomes(t, outbox, key, "first  0", "foreign permission_denied 1", "last  0", "undone canceled 0")
 		requireName(t, session, "last")
 		for name := range storage.values {
-			if strings.Count(name, "-") > 1 {
+			if strings.Count(name, "-") > 1 && !strings.HasSuffix(name, "-marker") {
 				t.Errorf("the storage has record %q, expected no entry", name)
 			}
 		}

@@ -150,9 +150,15 @@ func TestDamagedRecordGivesAnErrorAndNoWrongAnswer(t *testing.T) {
 		}
 		requireSuccess(t, readAll(intact.clone()))
 		for name, data := range intact.values {
+			if strings.HasSuffix(name, "-marker") { // It is read only if the outbox's head is missing.
+				continue
+			}
 			flipped := slices.Clone(data)
 			flipped[len(data)/2] ^= 1
 			damages := [][]byte{flipped, data[:len(data)-1], {}, make([]byte, len(data))}
+			if strings.HasPrefix(name, "outbox") {
+				damages = append(damages, nil) // The record is missing.
+			}
 			for otherName, otherData := range intact.values {
 				if otherName != name {
 					damages = append(damages, otherData)

@@ -98,18 +98,34 @@ func NewOutbox(records Records, account string) Outbox {
 
 func (o Outbox) getEntryName(sequence uint64) string { return fmt.Sprint(o.name, "-", sequence) }
 
-// LoadHead returns that of an empty outbox if none is stored.
+// getMarkerName names a record that is saved after the first head. Without it, an outbox that has lost its head would look empty.
+func (o Outbox) getMarkerName() string { return o.name + "-marker" }
+
+// LoadHead returns that of an empty outbox if none was ever stored.
 func (o Outbox) LoadHead() (*OutboxHead, error) {
 	head := &OutboxHead{First: 1, Next: 1}
 	isFound, err := o.records.LoadJSON(o.name, head)
-	if !isFound {
-		head.RenewPosition()
+	if isFound || err != nil {
+		return head, err
 	}
+	marker, err := o.records.Load(o.getMarkerName())
+	if marker != nil {
+		err = NewDamageError(o.name, fs.ErrNotExist)
+	}
+	head.RenewPosition()
 	return head, err
 }
 
 // SaveHead commits head.
-func (o Outbox) SaveHead(head *OutboxHead) error { return o.records.SaveJSON(o.name, head) }
+func (o Outbox) SaveHead(head *OutboxHead) error {
+	if err := o.records.SaveJSON(o.name, head); err != nil {
+		return err
+	}
+	if marker, _ := o.records.Load(o.getMarkerName()); marker != nil {
+		return nil
+	}
+	return o.records.Save(o.getMarkerName(), []byte{1})
+}
 
 // LoadEntry fails unless the entry exists.
 func (o Outbox) LoadEntry(sequence uint64) (*OutboxEntry, error) {
@@ -159,7 +175,10 @@ func (o Outbox) RemoveFirst(position OutboxPosition) error {
 // Delete removes the head, and then the entries if the head was intact.
 func (o Outbox) Delete() error {
 	head, loadErr := o.LoadHead()
-	err := o.records.Delete(o.name)
+	err := o.records.Delete(o.getMarkerName())
+	if err == nil {
+		err = o.records.Delete(o.name)
+	}
 	for sequence := head.First - 1; loadErr == nil && err == nil && sequence <= head.Next; sequence++ {
 		err = o.records.Delete(o.getEntryName(sequence))
 	}
