@@ -31,14 +31,14 @@ func takeDownPosts(r *round, kills bool) (func() error, error) {
 	var texts []string
 	for version := range 2 {
 		operations := newPosts(quotingIDs, ids, referrerTopic, 0)
+		texts = append(texts, rand.Text()) // Its first copy in a record does not compress, so a search of the files finds it.
 		for _, id := range ids {
-			texts = append(texts, rand.Text()) // It does not compress, so a search of the files finds it.
-			operations = append(operations, social.PutPost(social.Draft{ID: id, Owner: heavyAccount, Topic: fmt.Sprint(targetTopic, version), Text: texts[len(texts)-1]}))
+			operations = append(operations, social.PutPost(social.Draft{ID: id, Owner: heavyAccount, Topic: fmt.Sprint(targetTopic, version), Text: texts[version]}))
 		}
 		if _, err := heavy.tryWrite(r.ctx, operations...); err != nil {
 			return restore, err
 		}
-		if err := r.waitForTexts(texts[len(texts)-postCount:], true); err != nil {
+		if err := r.waitForTexts(texts[version:], true); err != nil {
 			return restore, err
 		}
 	}
