@@ -8,11 +8,11 @@ Keys cannot narrow it, because a former pin of a post lies under the key of anot
 ## What has to go
 
 Erased bytes survive in three places: dead records, entries of a live record that its delta has replaced or deleted, and the deltas and labels of the index log.
-**A live record whose delta only inserts has nothing to erase.** That was not in the design, and it makes a purge without any fingerprint cost what has changed, not the size of the trees.
+**A live record whose delta only inserts has nothing to erase.** That was not in the design. I expected it to make a purge without fingerprints cheap, and it [saves only a third](#measurements).
 
 | Option | Why not |
 |---|---|
-| Only that rule | Like counts give most leaves of posts such a delta within hours |
+| Only that rule | 64 to 68% of the state after two minutes of writes, probably because each edit of a profile replaces pins in dozens of leaves |
 | Fingerprints of long parts, without the schema | The hashes of a document's earlier versions are unknown at its takedown |
 | Fingerprints for every collection | Likes are 80% of the documents and of the writes, and have no takedown roles |
 | **Fingerprints where the schema expects takedowns, and a wildcard for all other records** | Chosen |
@@ -48,12 +48,19 @@ The first takedown after a quiet time used to be purged within a checkpoint, and
 
 ## Measurements
 
-1,000 random posts, in the runs of [repair.md](repair.md#measurements), with a factor of two in place of the four above. The index column is all other appended bytes during the purge, so it includes those of the concurrent load.
+1,000 random posts, in the runs of [repair.md](repair.md#measurements). The index column is all other appended bytes during the purge, so it includes those of the concurrent load.
+The first two rows cleaned a segment at a factor of two in place of four. In the last two, every record has the wildcard, as after a migration. The deletion of an account matches at least as many.
 
-| Documents | State, MB | Leaves rewritten, MB | Zeroed, MB | Index, MB | Share of the state | Time |
-|---|--:|--:|--:|--:|--:|--:|
-| 0.85 million | 301 | 17.1 | 18.2 | 9.9 | 15.0% | 5.3 s |
-| 9.7 million | 2,771 | 18.2 | 19.9 | 87.4 | 4.5% | 8.2 s |
+| Documents | Fingerprints | State, MB | Leaves rewritten, MB | Zeroed, MB | Index, MB | Share of the state | Time |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 0.85 million | Yes | 301 | 17.1 | 18.2 | 9.9 | 15.0% | 5.3 s |
+| 9.7 million | Yes | 2,771 | 18.2 | 19.9 | 87.4 | 4.5% | 8.2 s |
+| 0.85 million | Yes | 300 | 16.7 | 17.6 | 14.7 | 16.3% | 4.7 s |
+| 9.7 million | Yes | 2,719 | 18.0 | 19.6 | 79.0 | 4.3% | 4.5 s |
+| 0.85 million | No | 295 | 176.0 | 0.1 | 11.9 | 64% | 4.4 s |
+| 9.7 million | No | 2,718 | 1,667.0 | 3.9 | 183.1 | 68% | 39.4 s |
 
-The leaves cost the same at both sizes, about 37 KB for each post. The index is 3.2% of the state in both, and is the part that does not follow the change. Zeroed bytes are those of the records; the file system writes whole pages.
+With fingerprints the leaves cost the same at both sizes, 34 to 38 KB for each post. The index is 3 to 5% of the state, and is the part that does not follow the change. Zeroed bytes are those of the records; the file system writes whole pages.
 The runs had two minutes of writes. Deltas, and so the index, are larger after hours.
+
+**So one deleted account in an interval costs most of the state.** Fingerprints of owners are the next step.

@@ -50,14 +50,23 @@ It stores no position, and starts each pass at a random segment. Damage that tur
 
 ## Measurements
 
-Four voters with 64 B of memory a document plus 256 MiB, and one flipped bit in another loaded segment of each. One run each of `benchmarks/maintenance.sh`, on cores with a load average of 60 to 100, so only the counts mean anything.
+Four voters with 64 B of memory a document plus 256 MiB, and one flipped bit in another loaded segment of each. Each row is one run of `benchmarks/maintenance.sh`, on cores with a load average of 50 to 115, so only the counts mean anything.
 
 | Documents | Load | Bytes fetched by each voter | Recoveries and syncs | Failed calls |
 |---|---|---|--:|---|
 | 0.85 million | 500 writes/s, 50 feeds/s | 5,873; 3,033; 2,998; 6,165 | 0 | 0 of 82,952 |
+| | | 2,055; 1,110; 6,737; 4,070 | 0 | 0 |
+| | | 4,552; 3,886; 2,998; 5,463 | 0 | 0 |
 | 9.7 million | 2,000 writes/s, 100 feeds/s | 946; 465; 3,268; 4,734 | 0 | 0 of 314,837 |
+| | | 3,106; 11,606; 2,514; 5,920 | 0 | **858** |
+| | | 5,893; 4,036; 3,053; 2,059 | 0 | 0 |
 
-An earlier run of the first row with 2,000 writes/s fetched 3,644 to 8,948 bytes. It exceeded the capacity of those cores, and 17% of its calls were refused.
+The 858 were refused; the three sampled were writes, as overloaded. They fell within the scrubbers' first pass, which ran at 16 times the default rate, and the cause was not established.
+
+An earlier run of the smaller state with 2,000 writes/s fetched 3,644 to 8,948 bytes. It exceeded the capacity of those cores, and 17% of its calls were refused.
 The share of the write capacity that these loads took was not measured.
 
 In a cluster of 1,000 profiles that gained 1,000 more, a stopped replica lost every segment, and had its state open 40 ms after its start, without a sync. The new keys had probably left the old subtrees whole.
+
+`faultcheck run --scale 0.05 --seed 7 --memory 128MiB --read-rate 30 --write-rate 300 --kinds 'damage*,takedown*,corrupt-state,corrupt-checkpoint' --faults 32` passed, with no failure among 89,511 calls.
+Its crashes are SIGKILL. The store's own tests drop unsynced writes before each file operation of a repair and of a purge.
