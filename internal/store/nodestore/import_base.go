@@ -192,7 +192,7 @@ func (b *importBase) readLeaves(kind trie.Kind, partitions []*indexlog.Partition
 	var arena engine.Arena
 	for index := 0; index < len(partitions) && len(leaves) < maxCount; index++ {
 		var decoded []indexlog.Leaf
-		contents, err := reader.records.Read(b.segments, partitions[index].Records)
+		contents, err := reader.records.ReadOnce(b.segments, partitions[index].Records)
 		if err == nil {
 			decoded, err = decoder.DecodeLeaves(partitions[index], contents)
 		}
@@ -242,7 +242,7 @@ func (b *importBase) visitIntact(kind trie.Kind, leaves []indexlog.Leaf, decode 
 		for index := range batch {
 			reader.locations = append(reader.locations, batch[index].Location)
 		}
-		contents, err := reader.records.Read(b.segments, reader.locations)
+		contents, err := reader.records.ReadOnce(b.segments, reader.locations)
 		if errors.Is(err, engine.ErrCorrupt) {
 			err = nil
 			for index := 0; len(batch) > 1 && index < len(batch) && err == nil; index++ {
