@@ -56,3 +56,27 @@ the ratio falls when the guest's other vCPUs are busy.
 | That, with pruned children decoded inline, and a smaller table for counting documents | 1.00 |
 
 None was kept. The block function has 45% of the time, and my guess is that the processor already does much of the decoding in its shadow. What remains is fewer hashes, or a library with several lanes for messages of any length.
+
+## Batches
+
+The store has since gained [kernels](batched-hashing.md) for messages of any length, so the verifier queues its inputs. It hashes the long parts, and then the nodes of each height together. A queue of 256 KiB bounds the memory.
+That adds generated assembly to what a client on amd64 trusts. Its tests compare each kernel with `crypto/sha256`.
+
+The times are from a busy Intel guest (Ice Lake), with `large-app.json` at scale 0.002. The loop runs the old and the new `Proof.Verify` in one process, in turns of 50 of 8,000 proofs.
+
+| | In a loop, new by old | In the load generator: median verification, µs, in three alternating runs |
+|---|--:|---|
+| One hash after another | | 247, 276, 268 |
+| Batches in 16 lanes of 512 bits | 0.77 | |
+| The same, with less bookkeeping for each lane, and none for short padded inputs | 0.68 | 270, 266, 276 |
+| **The same in 8 lanes of 256 bits** | 0.80 | **234, 226, 217** |
+| Two streams of SHA-NI alone | 0.91 | 272, 241, 237 |
+| No kernel, as on arm64; measured on amd64 | 1.04 | |
+
+A later series had 313 to 324 µs for the first row and 268 to 272 for the chosen one.
+
+- **The loop chose the wrong kernel.** The 512-bit one took 33 µs a feed there, and 85 in the generator, where it runs for microseconds between other work. Intel documents that a core is throttled
+  until it has raised its power level for such instructions; I inferred that cause, and did not confirm it. The 256-bit kernel took 61 in the generator.
+- **Hashing was less of the whole than its 45% suggested.** Decoding ran in the shadow of the serial hashes, and now shows: it takes about as long as the hashing.
+- **A smaller queue does not help.** With 32 KiB the ratio stayed 0.80, and with 12 KiB it was 0.83.
+- A phone gains nothing, and loses about 4%. A kernel of two streams for arm64 was not built, because nothing here can run it.
