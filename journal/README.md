@@ -77,7 +77,8 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Backpressure on writes](write-backpressure.md)
 - [Limits of the window that no constant removes](window-limits.md)
 - [Recovery from lost, old and lagging disks](recovery.md)
-- [State sync under load](state-sync.md)
+- [State sync by difference, and under load](state-sync.md)
+- [The log's retention, and a catch-up without pauses](log-retention.md)
 - [Changing members safely](membership.md)
 - [The height after a restore](restore-height.md)
 - [Replacing a state or a log from inside its directory](directory-replacement.md)

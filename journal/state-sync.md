@@ -1,6 +1,57 @@
-# State sync under load
+# State sync by difference, and under load
 
 ## Problem
+
+A sync copied the whole state into a second store, and an interruption lost the copy. Its target stayed fixed, so its sources held one state and all later log until it ended.
+[The studies](store-studies.md) extrapolate that to 5 to 18 hours at 400 GB, or never.
+
+## Where the progress lives
+
+| Option | |
+|---|---|
+| A checkpoint that is marked incomplete, as the design said | Every reader must honor the mark, and the old state is gone, so an optional sync could not return to its replay. |
+| A second store with hard links to the old segments | Links defeat a purge that zeroes in place, and some file systems have none. |
+| A file beside the manifest | A checkpoint of the reopened store could remove segments that the file names. |
+| A second list of partitions in the manifest, which every checkpoint drops (**chosen**) | The store opens only at complete states, with no rule to forget. The progress is merely a pool of subtrees, so it serves any later target. |
+
+## What is compared
+
+Replicas cut their leaves differently, so every comparison is between a subtree of the source and whatever the receiver has in that range.
+
+| Step | Gain |
+|---|---|
+| Partitions and leaves, in one listing | I expected that to follow the change. But 1,000 writes touch nearly every partition, so they fetched 1.8 MB at 1 million documents and 8.7 MB at 10 million: 0.4% of the state. |
+| Groups of 32 leaves first | 1.5 and 2.5 MB, for one more round trip. At 40,000 writes, 38 MB against 40. |
+| Fingerprints of the entries of changed leaves | Built from the start, so not measured alone. They also cover a source with larger leaves, which no hash in an index matches. |
+
+Hashes are cut to 8 bytes and fingerprints to 6, without a salt. The chunk is verified against the manifest anyway, and after a failure it is requested whole.
+
+The difference is still 3.2 to 5 times the log of the same writes, because a write changes several indexes, its result and the change stream. So only a replay meets the target of three times the missed bytes.
+A replica that would replay for longer than a sync takes still syncs, after it has fetched the log: it then serves within a minute, and not after a quarter of an hour.
+
+## Moving the target
+
+Repeating passes until the difference is small never ends if the writes dirty leaves faster than the link carries them. Moving the target on a timer can refresh the first chunks forever. So the chunks that are absent come first, only
+they have a timer, and one fixed pass ends the sync. The log, which is far smaller than the leaves that it changes, does the rest.
+
+## An empty disk
+
+The target of 500 MB/s is missed: [docs/replication.md](../docs/replication.md#state-sync) has the runs. The receiver spends about 40 CPU seconds on 2.1 GB. In `BenchmarkTransfer` on a busy machine, one run each:
+
+| Change | Effect |
+|---|---|
+| The source checks a leaf as a load does, and not twice | 27 to 38 MB/s for each goroutine, at 1 million documents |
+| The receiver cuts entries in one buffer, and hashes their parts in batches | 15.5 to 13.7 ms of CPU for each MB, on stores of different sizes. In the cluster, no gain was visible: 283 MB/s before it |
+
+The profile is flat: SHA-256 about 20%, scheduling hashes 18%, encoding records 17%, parsing 14%, and write barriers 10%, because each response is garbage. Sending the leaves' records
+would save the parsing, the encoding and most of the source's work, for an estimated 430 MB/s. It was rejected for now: a record can hold entries that its delta has deleted, even
+taken-down ones, and hashes that only a later delta would use, and the receiver could verify neither.
+
+A chunk is written only after all of it is verified. Otherwise a liar could fill a disk whose progress is no longer deleted between attempts.
+
+The rest of this entry is about the page store's full copy.
+
+## The full copy under load
 
 An empty replica must copy the state at half the disk's rate, and then catch up with 20,000 writes/s. It copied 63 to 166 MB/s, and had been
 checked at 5,000 writes/s. The disk of the test machine, a 32-vCPU AMD EPYC KVM guest, reads 1.4 GB/s and writes 1.6 GB/s in sequence.
