@@ -242,7 +242,7 @@ func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Fa
 
 // getFinalFailure returns the error of a call that has no further attempt.
 func (c *call) getFinalFailure(now instant) *Failure {
-	if c.worst.Kind == Pending && c.isShed(now) {
+	if c.worst.Kind <= Pending && c.isShed(now) {
 		return c.table.overload.lastRefusal
 	}
 	return c.worst

@@ -43,9 +43,9 @@ const (
 	maxBudget   = 200 * attemptCost
 
 	// A write overload that is shorter than lastingOverloadTime may be only the backlog of an outage, which has also emptied
-	// the budget. An overload ends after overloadTimeout without a refusal.
+	// the budget. An overload ends after overloadTimeout without a refusal, so brief ones that recur do not count as lasting.
 	lastingOverloadTime = 3 * time.Second
-	overloadTimeout     = 5 * time.Second
+	overloadTimeout     = 2 * time.Second
 	// In a lasting overload, a write repeats an endpoint only if its call is younger than maxShedRetryAge, and after a backoff of at
 	// most that. So the caller has its refusal within 1.5 s. An upload is exempt, because it may take longer than that by itself.
 	maxShedRetryAge = 500 * time.Millisecond

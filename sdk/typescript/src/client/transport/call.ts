@@ -333,7 +333,7 @@ export class Call<T> {
   }
 
   private getFinalError(worstError: ProofjoinError, now: number): ProofjoinError {
-    const isExplainedByOverload = this.worst?.precedence === KINDS.indexOf("pending") && this.isShed(now);
+    const isExplainedByOverload = (this.worst?.precedence ?? 0) <= KINDS.indexOf("pending") && this.isShed(now);
     return (isExplainedByOverload ? this.table.overload.lastRefusal : undefined) ?? worstError;
   }
 

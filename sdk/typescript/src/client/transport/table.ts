@@ -18,7 +18,7 @@ export const MAX_BUDGET = 200 * ATTEMPT_COST;
 /** A shorter write overload may be only the backlog of an outage, which has also emptied the budget. */
 const LASTING_OVERLOAD_MS = 3000;
 /** An overload ends after this time without a refusal. */
-const OVERLOAD_TIMEOUT_MS = 5000;
+const OVERLOAD_TIMEOUT_MS = 2000;
 const SLOT_FACTORS = { read: 1, write: 4, background: Infinity };
 /** Once the oldest read has queued for this fraction of its timeout, it gets this fraction of the slots. */
 const QUEUE_DIVISOR = 16;
