@@ -114,6 +114,26 @@ func TestPurgeErasesEveryFormerCopy(t *testing.T) {
 	})
 }
 
+func TestOldSnapshotReadsAZeroedRecordUntilItExpires(t *testing.T) {
+	options := newSmallOptions()
+	options.SegmentBytes = 64 << 10
+	f := newDocumentFixture(t, options, 400, true)
+	secret := f.getDocument(0)
+	f.save(map[int][]byte{0: f.drawDocument()[:documentIDBytes]}) // An eviction keeps so short a delta.
+	old := f.Latest()
+	f.save(map[int][]byte{8: f.drawDocument()}) // The adjacent leaf changes, so old keeps its own link to the stub that the purge replaces.
+	requireNoError(t, f.Purge(t.Context(), newDocumentScope(secret)))
+	value, _, err := old.CopyValue("counted", getNumberKey(1))
+	if statistics := f.GetStatistics(); err != nil || string(value.GetPart(0).Data) != string(f.getDocument(1)) || statistics.ZeroedBytes == 0 || statistics.DamageCount != 0 {
+		t.Errorf("value is %x with error %v and statistics %+v, expected %x, a zeroed record and no damage", value, err, statistics, f.getDocument(1))
+	}
+	f.save(nil)
+	expireHistory(t, f.Store)
+	if byteCount := f.erased.dropExpired(f.recycler.firstVersion.Load()); byteCount != 0 {
+		t.Errorf("%d erased bytes are in memory after the snapshots have expired, expected 0", byteCount)
+	}
+}
+
 func TestPurgeRewritesOnlyTheLeavesWithCopies(t *testing.T) {
 	for _, entryCount := range []int{2000, 20_000} {
 		options := engine.Options{FS: vfs.NewMem(), SegmentBytes: 256 << 10}
