@@ -23,7 +23,7 @@ const checkpointPollInterval = 10 * time.Millisecond
 // pages, so light traffic and a large state get few. See journal/checkpoint-schedule.md.
 const (
 	minReplayTime, maxReplayTime = time.Second, 8 * time.Second
-	replayTimeFactor             = 8
+	replayTimeFactor             = 6
 )
 
 // checkpointer writes the state to disk beside execution, and lets consensus truncate the log.

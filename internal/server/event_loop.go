@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/stack"
 )
 
 const (
@@ -112,6 +114,7 @@ func (w *worker) detach() {
 }
 
 func (w *worker) run() {
+	stack.Reserve()
 	l := w.loop
 	for !w.isDetached {
 		if w.next < len(w.ready) {

@@ -27,7 +27,7 @@ func (f *Fragment) Prefetch() {
 // PrefetchLeaves loads the inner nodes of the cached leaves subtrees and the start of their fragments, one level in each round, so
 // that the cache misses overlap. It appends to subtrees, and returns that for reuse.
 func PrefetchLeaves(subtrees []node.Reference) []node.Reference {
-	const startBytes = 192
+	const startBytes = 64
 	for _, subtree := range subtrees {
 		slab.PrefetchRange(slab.Address(subtree), 1+startBytes*int(subtree.GetType()))
 	}

@@ -44,7 +44,10 @@ type BatchTree struct {
 // changeBuffers is the memory of a BatchTree, which the next batch reuses for the same tree.
 type changeBuffers struct {
 	changes []nodetrie.Change
-	arena   engine.Arena
+	// keys is the buffer of listKeys.
+	keys      [][]byte
+	arena     engine.Arena
+	workspace nodetrie.Workspace
 }
 
 // maxReusedChangeCount keeps one huge batch from holding its memory forever.
@@ -60,9 +63,10 @@ func (s *Store) takeBuffers(name string) *changeBuffers {
 
 func (t *BatchTree) releaseBuffers() {
 	buffers := t.changeBuffers
-	if t.changeBuffers = nil; cap(buffers.changes) > maxReusedChangeCount {
+	if t.changeBuffers = nil; cap(buffers.changes) > maxReusedChangeCount || buffers.workspace.IsOversized() {
 		return
 	}
+	clear(buffers.keys)
 	clear(buffers.changes)
 	buffers.changes = buffers.changes[:0]
 	buffers.arena.Reset()
@@ -156,11 +160,11 @@ func (b *Batch) Commit() (*Snapshot, error) {
 // listKeys returns the argument of Store.PrefetchChanges for b.
 func (b *Batch) listKeys() (trees []engine.ChangedKeys) {
 	for _, tree := range b.trees {
-		keys := make([][]byte, len(tree.changes))
+		tree.keys = tree.keys[:0]
 		for index := range tree.changes {
-			keys[index] = tree.changes[index].Key
+			tree.keys = append(tree.keys, tree.changes[index].Key)
 		}
-		trees = append(trees, engine.ChangedKeys{TreeName: tree.name, Keys: keys, IsDeleted: func(index int) bool { return tree.changes[index].IsDeleted }})
+		trees = append(trees, engine.ChangedKeys{TreeName: tree.name, Keys: tree.keys, IsDeleted: func(index int) bool { return tree.changes[index].IsDeleted }})
 	}
 	return trees
 }
@@ -187,7 +191,7 @@ func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer) error {
 	}
 	root := t.base.state.getRoot()
 	root.Kind = t.kind
-	result, err := writer.Commit(root, t.changes, base.version+1, source)
+	result, err := writer.CommitInWorkspace(&t.workspace, root, t.changes, base.version+1, source)
 	t.result = treeResult{Result: result, allocated: result.GetAllocatedBlocks()}
 	return err
 }
@@ -204,12 +208,14 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 				states[tree.name] = newTreeState(tree.name, result.Root)
 			}
 			s.cache.leaves.recordChanges(tree.treeKey, result.AddedStubs, result.RemovedStubs)
+			retired := nodetrie.BlockList{ByteCount: result.Retired.ByteCount}
+			retired.Blocks = append(make([]nodetrie.Block, 0, len(result.Retired.Blocks)+len(result.RemovedStubs)), result.Retired.Blocks...)
 			for _, stub := range result.RemovedStubs {
-				result.Retired.AddSubtree(stub.Pruned.Load())
+				retired.AddSubtree(stub.Pruned.Load())
 			}
 			s.accountStubs(result.AddedStubs, result.RemovedStubs, base.version+1)
-			s.recycler.retire(result.Retired, result.Orphans)
-			replacedBytes += result.Retired.ByteCount
+			s.recycler.retire(retired, result.Orphans)
+			replacedBytes += retired.ByteCount
 			s.recordEvictions(result.evictedCount + len(result.Orphans))
 		}
 		tree.releaseBuffers()

@@ -104,7 +104,10 @@ func (e *evictor) runStep(getExcessBytes func() int64, canWrite bool) (tickCount
 		return maxHalfTickCount, err
 	}
 	defer pin.Release()
-	updates, selectedBytes, tickCount := e.selectLeaves(latest, getExcessBytes, canWrite)
+	buffer := updateBuffers.Get().(*[]leafUpdate)
+	defer updateBuffers.Put(buffer)
+	updates, selectedBytes, tickCount := e.selectLeaves((*buffer)[:0], latest, getExcessBytes, canWrite)
+	*buffer = updates
 	err = s.writeRecords(updates, s.evictedStream)
 	s.applyUpdates(updates)
 	e.selectedBytes.Add(-selectedBytes)
@@ -112,14 +115,16 @@ func (e *evictor) runStep(getExcessBytes func() int64, canWrite bool) (tickCount
 	return tickCount, err
 }
 
-// selectLeaves is the first part of runStep. It adds selectedBytes to e.selectedBytes.
-func (e *evictor) selectLeaves(latest *Snapshot, getExcessBytes func() int64, canWrite bool) (updates []leafUpdate, selectedBytes int64, tickCount int) {
+var updateBuffers = sync.Pool{New: func() any { return new([]leafUpdate) }}
+
+// selectLeaves is the first part of runStep. It appends to updates, and adds selectedBytes to e.selectedBytes.
+func (e *evictor) selectLeaves(updates []leafUpdate, latest *Snapshot, getExcessBytes func() int64, canWrite bool) (_ []leafUpdate, selectedBytes int64, tickCount int) {
 	e.selectionMutex.Lock()
 	defer e.selectionMutex.Unlock()
 	c := &e.store.cache
 	stepBytes := min(getExcessBytes(), max(c.limitBytes/64, maxStepBytes))
 	if stepBytes <= 0 {
-		return nil, 0, 0
+		return updates, 0, 0
 	}
 	tickCount = c.leaves.advanceHand(func(due dueLeaf) bool {
 		if verdict := e.policy.visitLeaf(due); verdict != keepLeaf && (canWrite || due.stub.GetLocation() != 0) {

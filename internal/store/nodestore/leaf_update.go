@@ -9,9 +9,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -124,25 +126,55 @@ func (s *Store) applyUpdates(updates []leafUpdate) {
 	if len(updates) == 0 {
 		return
 	}
+	changes := linkChanges{store: s, evicted: make([]evictedLeaf, 0, len(updates))}
+	changes.retired.Blocks = make([]nodetrie.Block, 0, len(updates))
 	s.writerMutex.Lock()
-	changes := linkChanges{store: s, latest: s.Latest()}
-	for index := range updates {
-		changes.applyUpdate(&updates[index])
-		changes.retired.AddSubtree(updates[index].pruned)
+	changes.latest = s.Latest()
+	for group := range slices.Chunk(updates, prefetchGroupLength) {
+		prefetchUpdates(group)
+		for index := range group {
+			changes.applyUpdate(&group[index])
+			changes.retired.AddSubtree(group[index].pruned)
+		}
 	}
 	s.recordEvictions(len(changes.evicted) + len(changes.orphans))
 	s.writerMutex.Unlock()
 	// Listing the blocks misses the CPU cache for each, and the next commit need not wait for that.
-	var leaves nodetrie.BlockList
-	for _, evicted := range changes.evicted {
-		if s.recycler.canRetireLeaf(evicted.stub) {
-			leaves.AddSubtree(evicted.subtree)
-		} else {
-			changes.retired.AddSubtree(evicted.subtree)
+	const usualBlockCount = 8
+	leaves := nodetrie.BlockList{Blocks: make([]nodetrie.Block, 0, usualBlockCount*len(changes.evicted))}
+	var subtrees []node.Reference
+	for group := range slices.Chunk(changes.evicted, prefetchGroupLength) {
+		subtrees = subtrees[:0]
+		for _, evicted := range group {
+			slab.PrefetchRange(slab.GetAddress(&evicted.stub.Version), 1)
+			subtrees = append(subtrees, evicted.subtree)
+		}
+		subtrees = fragment.PrefetchLeaves(subtrees)
+		for _, evicted := range group {
+			if s.recycler.canRetireLeaf(evicted.stub) {
+				leaves.AddSubtree(evicted.subtree)
+			} else {
+				changes.retired.AddSubtree(evicted.subtree)
+			}
 		}
 	}
 	s.recycler.retireLeaves(leaves)
 	s.recycler.retire(changes.retired, changes.orphans)
+}
+
+// prefetchGroupLength is the number of leaves whose cache misses overlap.
+const prefetchGroupLength = 16
+
+// prefetchUpdates starts to load the stubs of updates, and the headers of their pruned leaves.
+func prefetchUpdates(updates []leafUpdate) {
+	for index := range updates {
+		slab.PrefetchRange(slab.GetAddress(updates[index].stub), 2*node.InnerBytes)
+	}
+	for index := range updates {
+		if pruned := updates[index].stub.Pruned.Load(); pruned != 0 {
+			slab.PrefetchRange(slab.Address(pruned), 2*node.InnerBytes)
+		}
+	}
 }
 
 // recordEvictions counts new stubs of the latest trees, or old ones, that have no cached leaf. The caller holds writerMutex.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/stack"
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
@@ -203,7 +204,10 @@ func (s *source) loadLeaves(loads []leafLoad) error {
 	var group errgroup.Group
 	group.SetLimit(s.getReaders().GetBatchCount() + 1)
 	for batch := range slices.Chunk(loads, batchLength) {
-		group.Go(func() error { return s.loadOrRecoverBatch(batch) })
+		group.Go(func() error {
+			stack.Reserve()
+			return s.loadOrRecoverBatch(batch)
+		})
 	}
 	return group.Wait()
 }

@@ -1,8 +1,6 @@
 package nodetrie
 
 import (
-	"slices"
-
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodehash"
@@ -31,23 +29,28 @@ type commit struct {
 	entries []trie.Leaf
 }
 
-func newCommit(w *Writer) *commit {
-	c := &commit{limits: w.options.Limits}
+// configure prepares c for a commit of w.
+func (c *commit) configure(w *Writer) {
+	c.limits = w.options.Limits
 	c.allocator.Heap = w.memory
 	c.builder.Allocator = &c.allocator
 	c.builder.Limit = c.limits.Fragment
 	c.builder.AllowsSparse = w.options.AllowsSparse
 	c.router.leafLimit = c.limits.Leaf
-	return c
 }
 
-// run applies each of the sorted passes in turn.
+// run applies each of the sorted passes in turn. The lists of its result are valid until the next call.
 func (c *commit) run(root node.Root, version uint32, source node.Source, passes ...[]*Change) (Result, error) {
 	c.version = version
 	c.router.version = version
 	c.builder.Kind = root.Kind
-	c.result.Root = root
-	defer c.reset()
+	c.result = Result{
+		Root: root, Retired: BlockList{Blocks: c.result.Retired.Blocks[:0]},
+		AddedStubs: c.result.AddedStubs[:0], RemovedStubs: c.result.RemovedStubs[:0], Orphans: c.result.Orphans[:0],
+	}
+	c.recentStubs = c.recentStubs[:0]
+	c.allocator.Allocated = c.allocator.Allocated[:0]
+	defer c.allocator.ReturnSpareBlocks()
 	for _, changes := range passes {
 		for len(changes) > 0 {
 			count, err := c.router.routeBatch(c.result.Root.Reference, changes, source)
@@ -60,24 +63,8 @@ func (c *commit) run(root node.Root, version uint32, source node.Source, passes 
 		}
 	}
 	c.dropIntermediateStubs()
-	return Result{
-		Root:         c.result.Root,
-		Retired:      BlockList{slices.Clone(c.result.Retired.Blocks), c.result.Retired.ByteCount},
-		AddedStubs:   slices.Clone(c.result.AddedStubs),
-		RemovedStubs: slices.Clone(c.result.RemovedStubs),
-		Orphans:      slices.Clone(c.result.Orphans),
-		allocated:    slices.Clone(c.allocator.Allocated),
-	}, nil
-}
-
-func (c *commit) reset() {
-	c.allocator.ReturnSpareBlocks()
-	c.allocator.Allocated = c.allocator.Allocated[:0]
-	c.result.Retired = BlockList{Blocks: c.result.Retired.Blocks[:0]}
-	c.result.AddedStubs = c.result.AddedStubs[:0]
-	c.result.RemovedStubs = c.result.RemovedStubs[:0]
-	c.result.Orphans = c.result.Orphans[:0]
-	c.recentStubs = c.recentStubs[:0]
+	c.result.allocated = c.allocator.Allocated
+	return c.result, nil
 }
 
 // applyBatch makes the next root, with all its hashes. It copies the path between two batches twice, which costs less

@@ -41,8 +41,19 @@ type Options struct {
 type Writer struct {
 	memory  *Memory
 	options Options
-	// idleCommits holds each *commit whose buffers are free for the next.
-	idleCommits sync.Pool
+	// workspaces holds the idle *Workspace values of Commit.
+	workspaces sync.Pool
+}
+
+// Workspace has the buffers of one commit at a time. A caller keeps one for each tree, because a pool loses them to frequent
+// collections, and would grow each to the size of the largest tree. The zero value is ready for use.
+type Workspace struct{ commit commit }
+
+// IsOversized reports whether a huge commit has grown s, which should then be dropped.
+func (s *Workspace) IsOversized() bool {
+	const maxChangeCount, maxDataBytes = 1 << 15, 4 << 20
+	c := &s.commit
+	return cap(c.sorter.sorted) > maxChangeCount || max(cap(c.router.data), cap(c.deltas.delta)) > maxDataBytes
 }
 
 // NewWriter returns a writer for trees whose blocks are all in memory.
@@ -78,11 +89,24 @@ type Result struct {
 // New stubs get version. source loads the leaves that are not cached, and may be nil if all are. After an error, only
 // what source has loaded remains.
 func (w *Writer) Commit(root node.Root, changes []Change, version uint32, source node.Source) (Result, error) {
-	c, isReused := w.idleCommits.Get().(*commit)
+	workspace, isReused := w.workspaces.Get().(*Workspace)
 	if !isReused {
-		c = newCommit(w)
+		workspace = new(Workspace)
 	}
-	defer w.releaseCommit(c)
+	result, err := w.CommitInWorkspace(workspace, root, changes, version, source)
+	result.Retired.Blocks, result.allocated = slices.Clone(result.Retired.Blocks), slices.Clone(result.allocated)
+	result.AddedStubs, result.RemovedStubs, result.Orphans = slices.Clone(result.AddedStubs), slices.Clone(result.RemovedStubs), slices.Clone(result.Orphans)
+	if !workspace.IsOversized() {
+		w.workspaces.Put(workspace)
+	}
+	return result, err
+}
+
+// CommitInWorkspace is Commit, with a result whose lists are valid until the next use of workspace.
+func (w *Writer) CommitInWorkspace(workspace *Workspace, root node.Root, changes []Change, version uint32, source node.Source) (Result, error) {
+	c := &workspace.commit
+	c.configure(w)
+	defer c.sorter.release()
 	sorted, err := c.sorter.sortChanges(changes)
 	if err != nil {
 		return Result{}, err
@@ -94,14 +118,6 @@ func (w *Writer) Commit(root node.Root, changes []Change, version uint32, source
 		return c.run(root, version, source, deletions, slices.DeleteFunc(sorted, func(change *Change) bool { return change.IsDeleted }))
 	}
 	return result, err
-}
-
-// releaseCommit keeps the buffers of c for the next commit, unless a huge one has grown them.
-func (w *Writer) releaseCommit(c *commit) {
-	const maxChangeCount, maxDataBytes = 1 << 17, 4 << 20
-	if c.sorter.release(); cap(c.sorter.sorted) <= maxChangeCount && max(cap(c.router.data), cap(c.deltas.delta)) <= maxDataBytes {
-		w.idleCommits.Put(c)
-	}
 }
 
 // Discard frees the blocks that the commit of result has made. The old root stays the latest, and keeps result.Retired.

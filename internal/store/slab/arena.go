@@ -22,6 +22,8 @@ type arena struct {
 	freedLineCount, freeLineCount int
 	// stripe selects the chunks of the next coalesce.
 	stripe Address
+	// hasFreedNoChunk describes the last coalesce.
+	hasFreedNoChunk bool
 }
 
 func (a *arena) addChunk(chunk Address) {
@@ -101,6 +103,12 @@ func (a *arena) isCoalescingDue() bool {
 	return a.freeLineCount > lineCount/coalescingDivisor/2 && a.freedLineCount >= lineCount/coalescingDivisor/a.countStripes()
 }
 
+// isShrinkingDue is isCoalescingDue for a coalesce that only serves to free chunks. A steady load leaves live blocks in every chunk,
+// so a failed attempt delays the next.
+func (a *arena) isShrinkingDue() bool {
+	return a.isCoalescingDue() && (!a.hasFreedNoChunk || a.freedLineCount >= a.chunkCount*chunkLineCount/4)
+}
+
 // lineSet has a bit for each line of a chunk.
 type lineSet [chunkLineCount / 64]uint64
 
@@ -169,6 +177,7 @@ func (a *arena) coalesce() (freeChunks []Address) {
 			start = lines.findNext(end, 0)
 		}
 	}
+	a.hasFreedNoChunk = len(freeChunks) == 0
 	a.chunkCount -= len(freeChunks)
 	a.freeLineCount -= len(freeChunks) * chunkLineCount
 	return freeChunks

@@ -140,7 +140,7 @@ func (h *Heap) Free(extents []Extent) (byteCount int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for index := range h.arenas {
-		if h.totalBytes.Load() > h.limitBytes && h.arenas[index].isCoalescingDue() {
+		if h.totalBytes.Load() > h.limitBytes && h.arenas[index].isShrinkingDue() {
 			h.coalesceLocked(&h.arenas[index])
 		}
 	}
