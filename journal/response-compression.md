@@ -66,6 +66,8 @@ One replica on 8 vCPUs at 2,000 feeds/s without writes, in three alternating pai
 
 The second compressed run is larger, as it would be if the replica had skipped some responses; I did not trace its p99.
 
+In an overload it gives way. A replica on 2 vCPUs that was offered 15,000 feeds/s served 13,548 and 12,913 without the option, and 14,537 and 13,720 with it, nearly all uncompressed.
+
 ## The default is off
 
 It saves 15 KB: 75 ms at 1.6 Mbit/s, and 6 ms at 20 Mbit/s (calculated). It multiplies the server's CPU for a feed by 4.4 to 5.4, and that is what limits a replica.
