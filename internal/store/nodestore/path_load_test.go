@@ -56,15 +56,18 @@ func TestFirstMissKeepsOnlyItsPath(t *testing.T) {
 func TestCommitReadsEachMissedLeafOnce(t *testing.T) {
 	g := newGenerator(1)
 	store := g.openFullCache(t)
-	const replaced, deleted = 1000, 2000
+	const replaced, deleted, readAndDeleted = 1000, 2000, 3000
+	readCount := store.GetStatistics().PageLoadCount
+	_, err := store.Latest().Tree("numbers").ExpectDeletions(map[string]bool{string(getNumberKey(readAndDeleted)): true}).GetAll(nil, [][]byte{getNumberKey(readAndDeleted)})
+	requireNoError(t, err)
 	batch := store.NewBatch()
+	batch.Tree("numbers", trie.Counted).Delete(getNumberKey(readAndDeleted))
 	batch.Tree("numbers", trie.Counted).Put(getNumberKey(replaced), trie.NewValue([]byte("short")))
 	batch.Tree("numbers", trie.Counted).Delete(getNumberKey(deleted))
-	readCount := store.GetStatistics().PageLoadCount
-	_, err := batch.Commit()
+	_, err = batch.Commit()
 	requireNoError(t, err)
-	if actual := store.GetStatistics().PageLoadCount - readCount; actual != 2 || findNumberStub(store, replaced).Subtree.Load() != 0 {
-		t.Errorf("the commit took %d loads, expected 2, of which that of the replacement keeps only a path", actual)
+	if actual := store.GetStatistics().PageLoadCount - readCount; actual != 3 || findNumberStub(store, replaced).Subtree.Load() != 0 {
+		t.Errorf("the read and the commit took %d loads, expected 3, of which that of the replacement keeps only a path", actual)
 	}
 }
 

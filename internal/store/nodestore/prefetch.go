@@ -23,7 +23,7 @@ func (s *Store) PrefetchChanges(trees []engine.ChangedKeys) {
 	var group sync.WaitGroup
 	for _, tree := range trees {
 		group.Go(func() {
-			reader, source := Tree{latest, latest.trees[tree.TreeName], prefetchRead}.open()
+			reader, source := Tree{snapshot: latest, state: latest.trees[tree.TreeName], purpose: prefetchRead}.open()
 			defer source.release()
 			source.requiresCache = true
 			source.budgetBytes = &budgetBytes

@@ -31,7 +31,7 @@ type provenSnapshot struct {
 }
 
 func (p *provenSnapshot) GetQueryTree(name string) prover.Tree {
-	reader, source := Tree{p.snapshot, p.snapshot.trees[name], queryRead}.open()
+	reader, source := Tree{snapshot: p.snapshot, state: p.snapshot.trees[name], purpose: queryRead}.open()
 	source.reusesMemory = true
 	p.sources = append(p.sources, source)
 	return reader

@@ -75,7 +75,9 @@ func (s *Snapshot) Pin() (*engine.Pin, error) { return s.pin.Acquire() }
 func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
 
 // Tree returns the tree with this name, which is empty if it does not exist.
-func (s *Snapshot) Tree(name string) Tree { return Tree{s, s.trees[name], executionRead} }
+func (s *Snapshot) Tree(name string) Tree {
+	return Tree{snapshot: s, state: s.trees[name], purpose: executionRead}
+}
 
 // CopyValue returns a copy of the value of key in the tree with this name. It pins the snapshot itself.
 func (s *Snapshot) CopyValue(name string, key []byte) (value trie.Value, found bool, err error) {
@@ -91,7 +93,7 @@ func (s *Snapshot) VisitValues(name string, keys [][]byte, visit func(index int,
 		return err
 	}
 	defer pin.Release()
-	reader, source := Tree{s, s.trees[name], lookupRead}.open()
+	reader, source := Tree{snapshot: s, state: s.trees[name], purpose: lookupRead}.open()
 	defer source.release()
 	source.reusesMemory = true
 	values, err := reader.GetAll(make([]trie.Value, 0, len(keys)), keys)

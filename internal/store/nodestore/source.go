@@ -55,7 +55,7 @@ type source struct {
 	budgetBytes *atomic.Int64
 	// unlisted has the stubs that are in no snapshot, and so must stay out of the leafTable.
 	unlisted map[*node.Stub]bool
-	// deletedKeys has the keys that the commit after a prefetchRead deletes.
+	// deletedKeys has the keys that the next commit may delete.
 	deletedKeys map[string]bool
 	// reservedBytes is the reservation of a commitRead, which lasts until release.
 	reservedBytes int64

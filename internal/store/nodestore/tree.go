@@ -14,6 +14,14 @@ type Tree struct {
 	// state is nil for an empty tree.
 	state   *treeState
 	purpose readPurpose
+	// deletedKeys is the argument of ExpectDeletions.
+	deletedKeys map[string]bool
+}
+
+// ExpectDeletions returns t for a reader after which a commit may delete keys. A miss of one then loads the whole leaf, which that commit needs.
+func (t Tree) ExpectDeletions(keys map[string]bool) Tree {
+	t.deletedKeys = keys
+	return t
 }
 
 // open returns the reader for one call, and its source, which the caller releases.
@@ -23,6 +31,7 @@ func (t Tree) open() (prover.Tree, *source) {
 		key = t.state.treeKey
 	}
 	source := takeSource(t.snapshot, key, t.purpose)
+	source.deletedKeys = t.deletedKeys
 	// A prefetch must not evict its own first leaves.
 	maxPrefetchBytes := max(int(t.snapshot.store.cache.limitBytes/8), 1)
 	return prover.Tree{Root: t.state.getRoot(), Source: source, IsView: t.snapshot.view != nil, MaxPrefetchBytes: maxPrefetchBytes}, source
