@@ -25,7 +25,7 @@ A patch of the generator printed the latencies of acknowledged and of refused wr
 Writes were normal within 2 s of the end. The slowest calls are those of the onset: the queue's 1.5 s, the SDK's 3 s, and in the runs at 9,000 the rest of a restart's credit. `TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne` requires those 3 s.
 
 **The cost is that a client with few calls now fails writes that a later retry would have saved.** A run of `faultcheck` with 14 faults, at a load average of 70 to 110, failed 95 of 41,163 calls: 93 in short overloads
-during `heavy-displacing-writes`. Refusals that were up to 5 s apart had counted as one lasting overload, so that is now 2 s. That fault then passed beside a run of 8fc98aa, with no failed call in either.
+during `heavy-displacing-writes`. Refusals that were up to 5 s apart had counted as one lasting overload, so that is now 2 s. The same 14 faults then failed none of 33,122, at a load average of 72.
 
 **Two suspects were cleared.** In a profile at four times the capacity, all signature checks of requests took 2.7% of the CPU time, and their reads of accounts 3.6%. The gate forwarded 1.2 to 1.3 writes for each executed one, so the refused ones cost about 1.5%.
 And the cache held 135 MB in the overload, against 140 MB below the capacity, so larger blocks cost little at this size. The baseline's size was not repeated.
