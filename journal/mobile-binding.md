@@ -23,6 +23,23 @@ At 57db603 gobind skipped `Session.Query`, `Write` and `Watch`, because it binds
 - A directory is locked. Android recreates activities, and two sessions on one outbox would overwrite each other's entries.
 - gobind is a tool of the main module. A module of its own would need `go mod tidy` after every change of the SDK's dependencies.
 
+## The first feed
+
+The target was 100 ms for the first verified feed from Kotlin with 60 voters, without the network. **From the start of a process it is missed**, at about 160 ms. The feed alone meets it once Kotlin's own libraries are loaded.
+
+`FirstFeedBenchmark.kt` read 100 posts from a real cluster of 60 voters, in a new JVM for each run. These are the ranges of five alternating runs in ms, on 19 vCPUs of a Xeon with a load average of 65 to 80. I had no idle machine.
+
+| | Load the library | Open the session | First feed | Refresh |
+|---|---|---|---|---|
+| Kotlin, with only OkHttp loaded | 22 to 37 | 59 to 79 | 137 to 189 | 19 to 36 |
+| Kotlin, with coroutines and serialization loaded too | 13 to 24 | 44 to 63 | 73 to 90 | 23 to 41 |
+| Java on the bare binding: no JSON decoding, Go's HTTP stack, the request included | 52 to 73 | 40 to 66 | 18 to 61 | |
+
+So most of the first feed is the JVM, which loads and interprets the decoder. Android compiles that ahead of time, and has slower cores; neither is measured. Opening a session is mostly the 60 proofs of possession.
+
+- Batches of 8 proofs in place of 32 use more cores: 21 to 23 ms against 33 to 40. On one core they took 66 to 81 against 51 to 58, and the benchmark above showed no gain. Reverted.
+- Not tried: trusting `cluster.json` for those proofs, as TypeScript does, or storing that they were checked. Either would save about 40 ms, and changes what the verifier trusts.
+
 ## Testing without a device
 
 gobind's JNI code needs two things of Android: `android/log.h`, and the class `Context` in one signature. With 10 lines in their place it builds for a desktop JVM, so CI runs the code that an AAR contains.

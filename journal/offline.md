@@ -18,7 +18,7 @@ So they are no longer rare: execution now prefetches them for a whole block, and
 | When documents are encoded | At `Enqueue`, by the stored schema | At `Flush`. That needs a second, schema-free encoding of Go values, and reports a text that is too long a day later. Layouts already reject a write whose fields have moved. |
 | Delivering outcomes | A callback before the entry is removed | A returned list, which a kill loses together with the only record of a rejection |
 | An empty outbox | Keeps its position | Deleting it. The first write of the outbox would then be valid again. |
-| Records | One for each entry, and a head that commits | One for the whole queue, which makes n entries cost n² bytes. Nothing is cached in memory, so a `Save` that fails after it took effect needs no repair. |
+| Records | One for each entry, a head that commits, and a marker without which a lost head would look like a new outbox | One for the whole queue, which makes n entries cost n² bytes. Nothing is cached in memory, so a `Save` that fails after it took effect needs no repair. |
 
 `Cancel` is only a flag on the entry. `Flush` treats it as a rejection, so the position decides a race with an earlier attempt.
 
@@ -44,6 +44,8 @@ entries are exactly those reported as applied, once each and in order, and that 
 
 Seeds 0 to 9,999 passed, with 331,361 entries, of which 229,256 applied, in 789,205 signed writes. That took 27 minutes on 6 shared cores; CI runs 16, and `-outbox-schedules` sets the number.
 A seed does not fix the order of goroutines, so a failure may need several runs to repeat.
+
+A real process with a directory as its storage was also killed 80 times with SIGKILL, against four voters and a non-voter. Each of its 1,306 entries required its own post to be absent and the previous one present. All applied, and two outcomes came twice.
 
 | Mutation | Failed seeds of 16 |
 |---|--:|
