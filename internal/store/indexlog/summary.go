@@ -1,8 +1,9 @@
 package indexlog
 
 import (
-	"hash/maphash"
+	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/store/node"
@@ -46,12 +47,15 @@ type savedNode struct {
 	byteCount  uint64
 }
 
-// fingerprintSeed is secret, so that no client can give two subtrees the same fingerprint.
-var fingerprintSeed = maphash.MakeSeed()
+// fingerprintFactors is secret, so that no client can give two subtrees the same fingerprint.
+var fingerprintFactors = [4]uint64{rand.Uint64() | 1, rand.Uint64() | 1, rand.Uint64() | 1, rand.Uint64() | 1}
 
-// computeFingerprint omits a stub's location and delta: any record and delta that lead to the same hash will do.
+// computeFingerprint is a multilinear hash, which suffices for words that SHA-256 has made uniform. It omits a stub's location and
+// delta: any record and delta that lead to the same hash will do.
 func computeFingerprint(header *node.Header) uint64 {
-	return maphash.Comparable(fingerprintSeed, header.Hash)
+	hash, factors := &header.Hash, &fingerprintFactors
+	return factors[0]*binary.LittleEndian.Uint64(hash[0:]) + factors[1]*binary.LittleEndian.Uint64(hash[8:]) +
+		factors[2]*binary.LittleEndian.Uint64(hash[16:]) + factors[3]*binary.LittleEndian.Uint64(hash[24:])
 }
 
 // nodeTable finds the nodes of a summary by their fingerprints, with linear probing.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/stack"
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
@@ -111,6 +112,7 @@ func (c *checkpoint) appendRecords() error {
 				results[treeIndex][index] = []*indexlog.Partition{piece.Base}
 			} else if ctx.Err() == nil {
 				group.Go(func() (err error) {
+					stack.Reserve()
 					results[treeIndex][index], err = c.writePiece(tree, piece, differ)
 					return err
 				})
