@@ -127,6 +127,11 @@ func (e *PrunedError) Unwrap() error { return ErrNotRetained }
 // ReadChanges returns the verified page of query that starts at query.After, under a root that is within
 // the session's freshness bound and not below its height.
 func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePage, error) {
+	return s.readChanges(ctx, query, new(0))
+}
+
+// readChanges takes the changes.Request.Window, which it clears if the replicas refuse that.
+func (s *Session) readChanges(ctx context.Context, query ChangeQuery, window *int) (*ChangePage, error) {
 	c := s.client
 	after, isResumed, err := c.parsePosition(query.After)
 	if err != nil {
@@ -136,8 +141,9 @@ func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePa
 		return nil, fmt.Errorf("%w: the query has %d collections and the limit %d, expected at most %d and 0 to %d",
 			ErrInvalidRequest, len(query.Collections), query.Limit, api.MaxCollectionCount, api.MaxChangeLimit)
 	}
-	result, err := s.readChangeProof(ctx, changes.Request{After: after, Collections: query.Collections, OmitsDocuments: query.OmitDocuments, Limit: query.Limit})
-	if err != nil {
+	request := changes.Request{After: after, Collections: query.Collections, OmitsDocuments: query.OmitDocuments, Limit: query.Limit, Window: *window}
+	result, err := s.readChangeProof(ctx, &request)
+	if *window = request.Window; err != nil {
 		return nil, err
 	}
 	defer result.Release()
@@ -153,23 +159,26 @@ func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePa
 	return c.newChangePage(result)
 }
 
-// readChangeProof lowers the limit while the replicas refuse the page. The entries that its lookups load from disk
+// readChangeProof drops the window, and then lowers the limit, while the replicas refuse the page. The entries that its lookups load from disk
 // can be far larger than the documents that it returns, and the stream must still advance.
-func (s *Session) readChangeProof(ctx context.Context, request changes.Request) (*Result, error) {
+func (s *Session) readChangeProof(ctx context.Context, request *changes.Request) (*Result, error) {
 	const limitDivisor = 64
 	ctx, cancel := context.WithTimeout(ctx, s.client.options.Timeout)
 	defer cancel()
 	for {
 		scope := s.newReadScope()
-		scope.prefersNewest, scope.changes = true, new(request)
+		scope.prefersNewest, scope.changes = true, new(*request)
 		result, err := s.client.read(ctx, scope, &api.QueryRequest{})
 		if errors.Is(err, failover.ErrUnknownPath) {
 			return nil, fmt.Errorf("%w; replicas of the first version have no change stream, so upgrade the replicas first", err)
 		}
-		if !needsLowerLimit(err, &request) {
+		if !needsLowerLimit(err, request) {
 			return result, err
 		}
-		request.Limit = max(cmp.Or(request.Limit, api.MaxChangeLimit)/limitDivisor, 1)
+		if request.Window == 0 {
+			request.Limit = max(cmp.Or(request.Limit, api.MaxChangeLimit)/limitDivisor, 1)
+		}
+		request.Window = 0
 	}
 }
 
@@ -200,6 +209,19 @@ func (c *Client) newChangePage(result *Result) (*ChangePage, error) {
 	return page, nil
 }
 
+// adaptChangeWindow returns the window for the page after one that took duration. A follower that is behind doubles it
+// for as long as that leaves most of timeout, so that its rate depends on the bandwidth and not on the round trip.
+func adaptChangeWindow(window int, hasMore bool, duration, timeout time.Duration) int {
+	switch {
+	case duration > timeout/4:
+		return window / 2
+	case hasMore && duration < timeout/8:
+		return min(max(2*window, 1), changes.MaxWindow)
+	default:
+		return window
+	}
+}
+
 // FollowChanges yields the consecutive pages of query, and waits for each new change without polling. While
 // nothing changes, it yields an empty page after each Options.MaxWait, whose Position is worth saving too.
 // It ends with the first error, which is that of ctx if that ends.
@@ -207,12 +229,14 @@ func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq
 	query.Collections = slices.Clone(query.Collections)
 	return func(yield func(*ChangePage, error) bool) {
 		next, waiter := query, changeWaiter{client: s.client, request: api.WaitRequest{Collections: query.Collections}}
-		for {
-			page, err := s.ReadChanges(ctx, next)
+		for window := 1; ; {
+			start := time.Now()
+			page, err := s.readChanges(ctx, next, &window)
 			if err != nil {
 				yield(nil, err)
 				return
 			}
+			window = adaptChangeWindow(window, page.HasMore, time.Since(start), s.client.options.Timeout)
 			height, hasMore, hasChanges := page.Height, page.HasMore, len(page.Changes) > 0
 			if next.After = page.Position; !yield(page, nil) {
 				return

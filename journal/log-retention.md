@@ -42,12 +42,15 @@ A refusal now cancels that source's pages at once, and the leader gets a turn on
 
 2,000 random schedules pass.
 
-## The change stream is unchanged
+## The change stream
 
-A follower still gets one page in each round trip.
+A follower got 1,024 documents in each round trip, which is 6,800 a second at 150 ms.
 
-| Option | Why not |
+| Option | |
 |---|---|
-| Pages of 4,096 documents | It only moves the limit. A page's proof would be up to four times as large, and a follower on a slow link would time out where it works now. |
+| Larger pages for all | A follower on a slow link would time out where it works now, and installed verifiers derive the end of a page from the limits. |
 | The client reads ahead at guessed heights | Concurrent pages come from different roots, and a later page under an older root would undo a put. One block can also exceed a page. |
-| The server sends consecutive proofs under one root, in one response | The right one. The SDKs' failover, hedging and memory limits all assume one proof for each response, so it is not built. |
+| The server sends consecutive proofs in one response | The SDKs' failover, hedging and memory limits all assume one proof for each response. |
+| A window in the request, which the follower doubles while pages are quick (**chosen**) | One proof and one root, with up to 16 times the documents. The first page keeps the limit of 1 MiB. |
+
+It is still one request at a time. By calculation, the round trip now limits a follower at 20,000 puts/s of up to 512 bytes only above 800 ms. Verifying a page takes its time on top, and no rate was measured.

@@ -34,9 +34,9 @@ type ChangesRequest struct {
 
 // Append appends the encoding of r.
 func (r *ChangesRequest) Append(destination []byte) []byte {
-	var flags byte
+	flags := byte(2 * r.Window)
 	if r.OmitsDocuments {
-		flags = 1
+		flags++
 	}
 	destination = append(r.Root.append(append(destination, Version)), r.SchemaHash[:]...)
 	return appendNames(binary.AppendUvarint(append(r.After.Append(destination), flags), uint64(r.Limit)), r.Collections)
@@ -49,7 +49,8 @@ func (r *ChangesRequest) Decode(data []byte) error {
 		r.Root = readRootSelector(&reader)
 		reader.ReadInto(r.SchemaHash[:])
 		r.After = changes.ReadPosition(&reader)
-		r.OmitsDocuments = reader.ReadCount("flags", 1) == 1
+		flags := reader.ReadCount("flags", 2*changes.MaxWindow+1)
+		r.OmitsDocuments, r.Window = flags%2 == 1, flags/2
 		r.Limit = reader.ReadCount("limit", MaxChangeLimit)
 		r.Collections = readNames(&reader)
 	})

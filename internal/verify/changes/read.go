@@ -18,6 +18,9 @@ const (
 	maxPageDocumentBytes = 1 << 20
 )
 
+// MaxWindow is the greatest Request.Window.
+const MaxWindow = 8
+
 // Request selects a page of the stream.
 type Request struct {
 	// After is exclusive. The zero Position stands for Status.Start.
@@ -28,6 +31,8 @@ type Request struct {
 	OmitsDocuments bool
 	// Limit, unless 0, is the greatest number of changes.
 	Limit int
+	// Window, unless 0, multiplies the limits of the page, with twice as many lookups again.
+	Window int
 }
 
 // Change is a record of a page. Its Key and Body alias the reader's memory.
@@ -80,7 +85,7 @@ func Read(reader trie.Reader, current *schema.Schema, height uint64, request *Re
 	} else if request.After.Compare(status.Start) < 0 {
 		return Page{Start: status.Start, IsPruned: true, RestoreHeight: status.RestoreHeight}, nil
 	}
-	for r.HasMore && r.recordCount < maxPageRecordCount && !r.isFull() {
+	for r.HasMore && r.recordCount < max(request.Window, 1)*maxPageRecordCount && !r.isFull() {
 		if entries, err = reader.Scan(entries[:0], Tree, NewRange(r.End), false, scanLength, trie.AllParts); err != nil {
 			return Page{}, err
 		}
@@ -97,7 +102,9 @@ func Read(reader trie.Reader, current *schema.Schema, height uint64, request *Re
 }
 
 func (r *pageReader) isFull() bool {
-	return r.lookupCount >= maxPageLookupCount || r.documentBytes >= maxPageDocumentBytes || r.request.Limit > 0 && len(r.Changes) >= r.request.Limit
+	window := r.request.Window
+	return r.lookupCount >= max(2*window, 1)*maxPageLookupCount || r.documentBytes >= max(window, 1)*maxPageDocumentBytes ||
+		r.request.Limit > 0 && len(r.Changes) >= r.request.Limit
 }
 
 // addLeaf adds the records of a leaf that follow End, until the page is full.

@@ -58,7 +58,7 @@ export function encodeChangesRequest(root: RootSelector, schemaHash: Uint8Array 
   return startRootRequest(root)
     .writeBytes(schemaHash ?? new Uint8Array(32))
     .writeBytes(encodePosition(request.after ?? { height: 0, sequence: 0 }))
-    .writeByte(request.omitsDocuments ? 1 : 0)
+    .writeByte(2 * (request.window ?? 0) + (request.omitsDocuments ? 1 : 0))
     .writeUvarint(request.limit)
     .writeList(request.collections.map(encodeUtf8))
     .finish();

@@ -109,12 +109,28 @@ export function copyChangeQuery({ after, collections, omitDocuments, limit }: Ch
   return { after, collections: collections?.slice(), omitDocuments, limit };
 }
 
+const MAX_WINDOW = 8;
+
+/**
+ * The size of a follower's next page. One that is behind doubles it for as long as that leaves most of the timeout, so that its
+ * rate depends on the bandwidth and not on the round trip.
+ */
+export class ChangeWindow {
+  constructor(public size: number) {}
+
+  addPage(hasMore: boolean, durationMs: number, timeoutMs: number): void {
+    if (durationMs > timeoutMs / 4) this.size = Math.floor(this.size / 2);
+    else if (hasMore && durationMs < timeoutMs / 8) this.size = Math.min(Math.max(2 * this.size, 1), MAX_WINDOW);
+  }
+}
+
 export async function readChangePage(
   reader: QueryReader,
   scope: FreshScope,
   clusterId: string,
   query: ChangeQuery,
   deadline: Deadline,
+  window = new ChangeWindow(0),
 ): Promise<ChangePage> {
   const { after, collections = [], omitDocuments = false, limit = 0 } = query;
   const text = String(after ?? "");
@@ -125,6 +141,7 @@ export async function readChangePage(
     collections,
     omitsDocuments: omitDocuments,
     limit: checkCount(limit, MAX_LIMIT, "limit"),
+    window: window.size,
   };
   const attempt = { isProven: false };
   const reading = reader.readChanges(scope, request, deadline, (schema, proof, height) => {
@@ -145,6 +162,10 @@ export async function readChangePage(
   // The entries that a page's lookups load from disk can be too large for the replicas, and the stream must still advance.
   return reading.catch((error: unknown) => {
     if (attempt.isProven || limit === 1 || !hasErrorCode(error, "invalid_request")) throw error;
+    if (window.size > 0) {
+      window.size = 0;
+      return readChangePage(reader, scope, clusterId, query, deadline);
+    }
     return readChangePage(reader, scope, clusterId, { ...query, limit: Math.ceil((limit || MAX_LIMIT) / LIMIT_DIVISOR) }, deadline);
   });
 }

@@ -18,7 +18,7 @@ import type { Operation } from "../write/operation.js";
 import type { SignerKey } from "../write/signer.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
 import { ChangeWaiter } from "./change_waiter.js";
-import { type ChangePage, type ChangeQuery, copyChangeQuery, readChangePage } from "./changes.js";
+import { type ChangePage, type ChangeQuery, ChangeWindow, copyChangeQuery, readChangePage } from "./changes.js";
 import type { Connection } from "./connection.js";
 import { type CallOptions, checkPositive } from "./options.js";
 import type { FreshScope, HeightScope, ProvenAnswer, QueryResult } from "./reader.js";
@@ -79,11 +79,7 @@ export class Session implements Querier {
 
   /** Returns the verified page of the change stream that starts at `query.after`. */
   readChanges(query: ChangeQuery = {}, options: CallOptions = {}): Promise<ChangePage> {
-    const { connection, reader } = this.services;
-    const clusterId = connection.trust.manifest.cluster_id.toLowerCase();
-    return connection.runWithDeadline(options, (deadline) =>
-      readChangePage(reader, this.createScope(), clusterId, copyChangeQuery(query), deadline),
-    );
+    return this.readWindowOfChanges(query, options, new ChangeWindow(0));
   }
 
   /**
@@ -228,12 +224,23 @@ export class Session implements Querier {
     }
   }
 
+  private readWindowOfChanges(query: ChangeQuery, options: CallOptions, window: ChangeWindow): Promise<ChangePage> {
+    const { connection, reader } = this.services;
+    const clusterId = connection.trust.manifest.cluster_id.toLowerCase();
+    return connection.runWithDeadline(options, (deadline) =>
+      readChangePage(reader, this.createScope(), clusterId, copyChangeQuery(query), deadline, window),
+    );
+  }
+
   private async *generatePages(query: ChangeQuery, options: CallOptions): AsyncGenerator<ChangePage, void> {
     const waiter = new ChangeWaiter(this.services.connection, undefined, query.collections);
+    const window = new ChangeWindow(1);
     for (let { after } = query; ;) {
-      const page = await ignoreAbort(this.readChanges({ ...query, after }, options), options);
+      const startTime = performance.now();
+      const page = await ignoreAbort(this.readWindowOfChanges({ ...query, after }, options, window), options);
       if (!page) return;
       const { height, hasMore } = page;
+      window.addPage(hasMore, performance.now() - startTime, this.services.connection.limits.timeoutMs);
       const hasChanged = page.changes.length > 0;
       after = page.position;
       yield page;

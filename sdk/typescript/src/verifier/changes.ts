@@ -33,6 +33,8 @@ export interface ChangeRequest {
   readonly omitsDocuments: boolean;
   /** The greatest number of records, unless it is 0. */
   readonly limit: number;
+  /** Unless it is 0 or absent, multiplies the limits of the page, with twice as many lookups again. */
+  readonly window?: number;
 }
 
 interface KeyLayout {
@@ -80,10 +82,11 @@ export function readStart(proof: Proof, height: number): Position {
 
 /** Returns the page of `request` that starts at `after`, which is not before `readStart`. */
 export function readChanges(proof: Proof, schema: Schema, height: number, after: Position, request: ChangeRequest): ProvenChanges {
-  const { collections, omitsDocuments, limit } = request;
+  const { collections, omitsDocuments, limit, window = 0 } = request;
+  const [factor, maxLookupCount] = [Math.max(window, 1), Math.max(2 * window, 1) * MAX_PAGE_LOOKUP_COUNT];
   const records: ChangeRecord[] = [];
   let [end, recordCount, lookupCount, documentBytes] = [after, 0, 0, 0];
-  while (recordCount < MAX_PAGE_RECORD_COUNT) {
+  while (recordCount < factor * MAX_PAGE_RECORD_COUNT) {
     const range = { start: `${bytesToBinary(encodePosition(end))}\0`, end: STATUS_KEY };
     const leaves = proof.getTree(TREE).scan(range, false, SCAN_LENGTH, ALL_PARTS);
     for (const record of leaves.flatMap(decodeLeaf).filter(({ position }) => comparePositions(position, after) > 0)) {
@@ -97,7 +100,7 @@ export function readChanges(proof: Proof, schema: Schema, height: number, after:
         lookupCount++;
       }
       const isFull =
-        lookupCount % LOOKUP_LENGTH === 0 && (lookupCount >= MAX_PAGE_LOOKUP_COUNT || documentBytes >= MAX_PAGE_DOCUMENT_BYTES);
+        lookupCount % LOOKUP_LENGTH === 0 && (lookupCount >= maxLookupCount || documentBytes >= factor * MAX_PAGE_DOCUMENT_BYTES);
       if (isFull || records.length === limit) return { records, end, hasMore: true };
     }
     if (leaves.length < SCAN_LENGTH) return { records, end: { height: height + 1, sequence: 0 }, hasMore: false };
