@@ -35,6 +35,8 @@ The target was 100 ms for the first verified feed from Kotlin with 60 voters, wi
 | Kotlin, with coroutines and serialization loaded too | 13 to 24 | 44 to 63 | 73 to 90 | 23 to 41 |
 | Java on the bare binding: no JSON decoding, Go's HTTP stack, the request included | 52 to 73 | 40 to 66 | 18 to 61 | |
 
+A hedge overlaps its request, so the subtraction can understate a time; one later run had a negative refresh. That series, at a load average of 35, had first feeds of 100 to 166 and 56 to 74 ms.
+
 So most of the first feed is the JVM, which loads and interprets the decoder. Android compiles that ahead of time, and has slower cores; neither is measured. Opening a session is mostly the 60 proofs of possession.
 
 - Batches of 8 proofs in place of 32 use more cores: 21 to 23 ms against 33 to 40. On one core they took 66 to 81 against 51 to 58, and the benchmark above showed no gain. Reverted.

@@ -42,7 +42,7 @@ A session's signer ran under the session's lock. With storage every read takes t
 fails saves before or after their effect, steps the clock by up to a day either way, skips days, cancels entries, and toggles the document on which a third of them depend. From the cluster's results it checks that the applied
 entries are exactly those reported as applied, once each and in order, and that each accepted entry has one outcome.
 
-Seeds 0 to 9,999 passed, with 331,361 entries, of which 229,256 applied, in 789,205 signed writes. That took 27 minutes on 6 shared cores; CI runs 16, and `-outbox-schedules` sets the number.
+Seeds 0 to 9,999 passed, with 329,827 entries, of which 227,188 applied, in 790,953 signed writes. So did a run before the marker existed. A seed takes about 0.45 CPU seconds; CI runs 16, and `-outbox-schedules` sets the number.
 A seed does not fix the order of goroutines, so a failure may need several runs to repeat.
 
 A real process with a directory as its storage was also killed 80 times with SIGKILL, against four voters and a non-voter. Each of its 1,306 entries required its own post to be absent and the previous one present. All applied, and two outcomes came twice.
