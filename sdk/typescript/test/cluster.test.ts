@@ -1087,6 +1087,24 @@ test("a client that uses cluster.json learns of a new replica, and one with its 
   assert.equal(await countNewEndpoints({ endpoints: original }), 0);
 });
 
+test("a follower that is behind doubles its pages", async () => {
+  const writer = await createUser("prolific");
+  // With this timeout, no page counts as slow.
+  const session = openClient({ timeoutMs: 3_600_000 }).createSession();
+  const { height } = await session.write(writer, [putProfile("prolific", "", "")]);
+  for (let start = 0; start < 4500; start += 500)
+    await session.write(
+      writer,
+      Array.from({ length: 500 }, (_, index) => likePost("prolific", `absent${start + index}`)),
+    );
+  const lengths: number[] = [];
+  for await (const { changes, hasMore } of session.followChanges({ after: height, collections: ["likes"] })) {
+    lengths.push(changes.length);
+    if (!hasMore) break;
+  }
+  assert.deepEqual(lengths, [2048, 2452]);
+});
+
 test("the change stream has each change in order, and a watch reads only after a change", async () => {
   const writer = await createUser("streamer");
   const session = openClient().createSession();
