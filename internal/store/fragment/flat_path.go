@@ -1,115 +1,139 @@
 package fragment
 
 import (
-	"slices"
-
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodehash"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// flatPath is the path of a FlatTree from which BuildPath makes a pruned leaf. The subtrees beside it need only their digests, so
-// the value of an entry there may be missing from FlatTree.Data if its hash is known. See journal/path-loads.md.
-type flatPath struct {
+// Path is one path of a FlatTree, from which Build makes a pruned leaf. The subtrees beside it need only their digests, so the value of
+// an entry there may be missing from FlatTree.Data if its hash is known. See journal/path-loads.md.
+type Path struct {
 	// steps is ordered from the root down.
 	steps []pathStep
-	// entryIndex is that of the entry at the end, and entryValue its value.
+	// entry is the one at the end, which has entryIndex.
+	entry      trie.Leaf
 	entryIndex int
-	entryValue trie.Value
 	digest     nodehash.Operand
 }
 
-// pathStep is a branch of a flatPath.
+// pathStep is a branch of a Path.
 type pathStep struct {
 	bit     int
 	sibling flatSpan
 	digest  nodehash.Operand
+	// smallEntry is the sibling if that cannot be pruned. Otherwise its key is nil.
+	smallEntry trie.Leaf
 }
 
-// FindPath selects the path of key, which may be empty, and returns the index of the entry at its end. isValid is false if no
+// Find sets p to the path of key in t, and returns the index of the entry at its end. key may be empty. isValid is false if no
 // pruned leaf can hold that path.
-func (t *FlatTree) FindPath(key []byte) (entryIndex int, isValid bool) {
+func (p *Path) Find(t *FlatTree, key []byte) (entryIndex int, isValid bool) {
 	t.linkBranches()
-	path, current := &t.path, t.root
-	path.steps = path.steps[:0]
+	current := t.root
+	p.steps = p.steps[:0]
 	for lastBit := 8*len(key) - 1; current.end-current.start > 1; {
 		left, right := t.getChildren(current)
-		step := pathStep{bit: int(t.Entries[right.start].Bit), sibling: right}
-		if current = left; lastBit >= 0 && trie.GetBit(key, min(step.bit, lastBit)) == 1 {
+		bit, sibling := int(t.Entries[right.start].Bit), right
+		if current = left; lastBit >= 0 && trie.GetBit(key, min(bit, lastBit)) == 1 {
 			current = right
-			step.sibling = left
+			sibling = left
 		}
-		path.steps = append(path.steps, step)
+		p.steps = append(p.steps, pathStep{bit: bit, sibling: sibling})
 	}
-	path.entryIndex = current.start
-	return current.start, len(path.steps) > 0 && len(path.steps) < MaxItemCount
+	p.entryIndex = current.start
+	return current.start, len(p.steps) > 0 && len(p.steps) < MaxItemCount
 }
 
-// SchedulePath gives the hashes of the path to scheduler, after FindPath. value is that of the path's entry.
-func (t *FlatTree) SchedulePath(builder *Builder, scheduler *nodehash.Scheduler, value trie.Value) {
-	t.builder = builder
-	t.scheduler = scheduler
-	t.hashes = slices.Grow(t.hashes[:0], 2*len(t.Entries))[:2*len(t.Entries)]
-	path := &t.path
-	path.entryValue = value
-	key, _ := t.GetEntry(path.entryIndex)
-	digest := nodehash.Operand{Hash: &t.hashes[2*path.entryIndex], Aggregate: trie.GetLeafAggregate(builder.Kind, key)}
-	digest.Level = t.scheduler.AddEntry(digest.Hash, key, value)
-	// A sparse owner makes scheduleHash use every known hash.
-	owner := flatFragment{isSparse: true}
-	for index := len(path.steps) - 1; index >= 0; index-- {
-		step := &path.steps[index]
-		t.scheduleHash(step.sibling, &owner, &step.digest)
-		child, left, right, split := digest, &step.digest, &step.digest, step.sibling.start
-		if split > path.entryIndex {
-			left = &child
-		} else {
-			right = &child
-			split = step.sibling.end
+// ComputeDigest returns the digest of t, after Find. value is that of the path's entry.
+func (p *Path) ComputeDigest(t *FlatTree, kind trie.Kind, scheduler *nodehash.Scheduler, value trie.Value) trie.Digest {
+	key, _ := t.GetEntry(p.entryIndex)
+	p.entry = trie.Leaf{Key: key, Value: value}
+	p.digest = nodehash.Operand{Hash: scheduler.TakeScratch(), Aggregate: trie.GetLeafAggregate(kind, key)}
+	p.digest.Level = scheduler.AddEntry(p.digest.Hash, key, value)
+	for index := len(p.steps) - 1; index >= 0; index-- {
+		step := &p.steps[index]
+		t.scheduleSubtree(step.sibling, kind, scheduler, &step.digest)
+		// An entry whose own hash is known is never small.
+		if start := step.sibling.start; step.sibling.end == start+1 && t.Entries[start].GroupCount != 1 {
+			if key, value := t.GetEntry(start); trie.IsSmallLeaf(step.bit+1, key, value) {
+				step.smallEntry = trie.Leaf{Key: key, Value: value}
+			}
 		}
-		digest.Hash = &t.hashes[2*split-1]
-		digest.Aggregate = trie.Aggregate{Count: left.Count + right.Count, Sum: left.Sum + right.Sum}
-		digest.Level = t.scheduler.AddInner(digest.Hash, t.Data[t.Entries[path.entryIndex].Offset:], step.bit, left, right)
+		child := p.digest
+		left, right := &step.digest, &child
+		if step.sibling.start > p.entryIndex {
+			left, right = right, left
+		}
+		p.digest.Hash = scheduler.TakeScratch()
+		p.digest.Aggregate = trie.Aggregate{Count: left.Count + right.Count, Sum: left.Sum + right.Sum}
+		p.digest.Level = scheduler.AddInner(p.digest.Hash, t.Data[t.Entries[p.entryIndex].Offset:], step.bit, left, right)
 	}
-	path.digest = digest
+	scheduler.Flush(kind)
+	return p.getDigest()
 }
 
-// GetPathDigest returns the digest of the entries, once the scheduler of SchedulePath is flushed.
-func (t *FlatTree) GetPathDigest() trie.Digest {
-	return trie.Digest{Hash: *t.path.digest.Hash, Aggregate: t.path.digest.Aggregate}
+// scheduleSubtree sets result to the pending digest of s. Unlike scheduleHash, it uses every known hash in place, and keeps no other.
+func (t *FlatTree) scheduleSubtree(s flatSpan, kind trie.Kind, scheduler *nodehash.Scheduler, result *nodehash.Operand) {
+	first, count := &t.Entries[s.start], s.end-s.start
+	result.Count = uint64(count)
+	if int(first.GroupCount) == count {
+		result.Hash = &t.GroupHashes[first.GroupIndex]
+		result.Sum = t.sumWeights(s, kind)
+		result.Level = 0
+		return
+	}
+	result.Hash = scheduler.TakeScratch()
+	if count == 1 {
+		key, value := t.GetEntry(s.start)
+		result.Sum = trie.GetLeafAggregate(kind, key).Sum
+		result.Level = scheduler.AddEntry(result.Hash, key, value)
+		return
+	}
+	var leftDigest, rightDigest nodehash.Operand
+	left, right := t.getChildren(s)
+	t.scheduleSubtree(left, kind, scheduler, &leftDigest)
+	t.scheduleSubtree(right, kind, scheduler, &rightDigest)
+	result.Sum = leftDigest.Sum + rightDigest.Sum
+	result.Level = scheduler.AddInner(result.Hash, t.Data[first.Offset:], int(t.Entries[right.start].Bit), &leftDigest, &rightDigest)
 }
 
-// BuildPath returns the pruned leaf of the path, which is known in it, once the scheduler of SchedulePath is flushed.
-func (t *FlatTree) BuildPath() node.Reference {
-	path, list := &t.path, &t.builder.items
+func (p *Path) getDigest() trie.Digest {
+	return trie.Digest{Hash: *p.digest.Hash, Aggregate: p.digest.Aggregate}
+}
+
+// Build returns the pruned leaf of p, in which that path is known. The scheduler of ComputeDigest must have taken no job since.
+func (p *Path) Build(builder *Builder) node.Reference {
+	list := &builder.items
 	list.reset()
-	for index := range path.steps {
-		if step := &path.steps[index]; step.sibling.start < path.entryIndex {
-			t.addSibling(list, step)
+	for index := range p.steps {
+		if step := &p.steps[index]; step.sibling.start < p.entryIndex {
+			list.addSibling(step)
 			list.nextBit = uint16(step.bit)
 		}
 	}
-	key, _ := t.GetEntry(path.entryIndex)
-	list.add(listItem{key: key, value: path.entryValue, isKnown: true})
-	for index := len(path.steps) - 1; index >= 0; index-- {
-		if step := &path.steps[index]; step.sibling.start > path.entryIndex {
+	list.add(listItem{key: p.entry.Key, value: p.entry.Value, isKnown: true})
+	for index := len(p.steps) - 1; index >= 0; index-- {
+		if step := &p.steps[index]; step.sibling.start > p.entryIndex {
 			list.nextBit = uint16(step.bit)
-			t.addSibling(list, step)
+			list.addSibling(step)
 		}
 	}
-	f := list.write(t.builder.Allocator)
-	digest := t.GetPathDigest()
+	f, digest := list.write(builder.Allocator), p.getDigest()
 	f.SetDigest(&digest)
 	return f.GetReference()
 }
 
-func (t *FlatTree) addSibling(list *itemList, step *pathStep) {
-	// An entry whose own hash is known is never small.
-	if start := step.sibling.start; step.sibling.end == start+1 && t.Entries[start].GroupCount != 1 {
-		if key, value := t.GetEntry(start); trie.IsSmallLeaf(step.bit+1, key, value) {
-			list.add(listItem{key: key, value: value})
-			return
-		}
+// Release drops the references of p to its tree.
+func (p *Path) Release() {
+	clear(p.steps)
+	p.entry = trie.Leaf{}
+}
+
+func (l *itemList) addSibling(step *pathStep) {
+	if step.smallEntry.Key != nil {
+		l.add(listItem{key: step.smallEntry.Key, value: step.smallEntry.Value})
+	} else {
+		l.addPruned(trie.Digest{Hash: *step.digest.Hash, Aggregate: step.digest.Aggregate})
 	}
-	list.addPruned(trie.Digest{Hash: *step.digest.Hash, Aggregate: step.digest.Aggregate})
 }

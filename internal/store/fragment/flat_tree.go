@@ -41,7 +41,6 @@ type FlatTree struct {
 	root      flatSpan
 	// builtCount is the number of fragments that Build has written.
 	builtCount int
-	path       flatPath
 }
 
 // flatNode numbers the nodes from left to right: entry i is 2i, and the branch between the entries i and i+1 is 2i+1.
@@ -145,7 +144,7 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 	first := &t.Entries[s.start]
 	if isKnown := int(first.GroupCount) == count; isKnown && owner != nil && (owner.isSparse || count == 1 && b.AllowsSparse) {
 		nodehash.CopyHash(result.Hash, &t.GroupHashes[first.GroupIndex])
-		result.Sum = t.sumWeights(s)
+		result.Sum = t.sumWeights(s, b.Kind)
 		result.Level = 0
 		return
 	}
@@ -178,8 +177,8 @@ func (t *FlatTree) scheduleFragment(s flatSpan, result *nodehash.Operand) {
 	}
 }
 
-func (t *FlatTree) sumWeights(s flatSpan) (sum int64) {
-	for index := s.start; t.builder.Kind == trie.Summed && index < s.end; index++ {
+func (t *FlatTree) sumWeights(s flatSpan, kind trie.Kind) (sum int64) {
+	for index := s.start; kind == trie.Summed && index < s.end; index++ {
 		key, _ := t.GetEntry(index)
 		sum += trie.GetWeight(key)
 	}

@@ -143,25 +143,13 @@ func benchmarkTree(b *testing.B, name string, kind trie.Kind, leaves [][]trie.Le
 			}
 		})
 		b.Run(fmt.Sprint("path/edits=", editCount), func(b *testing.B) {
-			var decoder leaf.PathDecoder
+			var decoder leaf.Decoder
 			allocator := new(reusingAllocator)
 			builder.Allocator = allocator
-			defer decoder.ResetPaths(&builder)
-			for index, pendingCount := 0, 0; b.Loop(); index++ {
+			for index := 0; b.Loop(); index++ {
+				allocator.wordCount = 0
 				stub := editedStubs[index%len(records)]
-				isAdded, err := decoder.AddPath(stub, records[index%len(records)], stub.GetLabel().Key, &builder)
-				if isAdded {
-					pendingCount++
-				}
-				if pendingCount == leaf.MaxPendingPathCount {
-					for pendingIndex := 0; pendingIndex < pendingCount && err == nil; pendingIndex++ {
-						_, err = decoder.BuildPath(pendingIndex, &builder)
-					}
-					decoder.ResetPaths(&builder)
-					allocator.wordCount = 0
-					pendingCount = 0
-				}
-				if err != nil {
+				if _, err := decoder.DecodePath(stub, records[index%len(records)], stub.GetLabel().Key, &builder); err != nil {
 					b.Fatal(err)
 				}
 			}

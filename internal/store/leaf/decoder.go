@@ -18,6 +18,7 @@ import (
 type Decoder struct {
 	merger    entryMerger
 	scheduler nodehash.Scheduler
+	path      fragment.Path
 	// list is the decompressed list.
 	list, label []byte
 
@@ -82,14 +83,7 @@ func wrapLeafError(stub *node.Stub, err error) error {
 // decode sets d.merger.tree, and compares it with stub.
 func (d *Decoder) decode(stub *node.Stub, record []byte, builder *fragment.Builder) error {
 	defer func() { d.merger.tree.GroupHashes = nil }() // It aliases record.
-	_, body, err := splitRecord(record)
-	if err == nil && record[0] == compressedFormat {
-		body.list, err = d.expandList(body.list)
-	}
-	if err == nil {
-		err = d.merger.merge(&body, stub.GetDelta(), int(stub.GetCount()), int(stub.ByteCount))
-	}
-	if err != nil {
+	if err := d.mergeRecord(stub, record); err != nil {
 		return err
 	}
 	tree := &d.merger.tree
@@ -103,6 +97,18 @@ func (d *Decoder) decode(stub *node.Stub, record []byte, builder *fragment.Build
 		return fmt.Errorf("the entries share %d bits of key %x, expected the stub's %d bits", label.Bits, label.Key, stubLabel.Bits)
 	}
 	return d.checkDigest(stub, builder)
+}
+
+// mergeRecord sets d.merger.tree to the entries of record with the delta of stub.
+func (d *Decoder) mergeRecord(stub *node.Stub, record []byte) error {
+	_, body, err := splitRecord(record)
+	if err == nil && record[0] == compressedFormat {
+		body.list, err = d.expandList(body.list)
+	}
+	if err != nil {
+		return err
+	}
+	return d.merger.merge(&body, stub.GetDelta(), int(stub.GetCount()), int(stub.ByteCount))
 }
 
 func (d *Decoder) expandList(list []byte) ([]byte, error) {

@@ -34,7 +34,6 @@ type fixture struct {
 	record, delta []byte
 	allocator     countingAllocator
 	decoder       Decoder
-	paths         PathDecoder
 }
 
 func newFixture(kind trie.Kind, entries []trie.Leaf) *fixture {
@@ -79,7 +78,7 @@ func isSameSubtree(a, b node.Reference) bool {
 // decodeEntries fails the test unless DecodeEntries gives f.entries or ErrCorrupt. A load must not panic, whatever it gives.
 func (f *fixture) decodeEntries(t *testing.T, stub *node.Stub, record []byte) error {
 	t.Helper()
-	_, _ = f.buildPath(stub, record, f.entries[0].Key)
+	_, _ = f.decoder.DecodePath(stub, record, f.entries[0].Key, f.newBuilder())
 	_, loadErr := f.decoder.DecodeLeaf(stub, record, f.newBuilder())
 	entries, err := f.decoder.DecodeEntries(stub, record, f.kind)
 	if err != nil && !errors.Is(err, segment.ErrCorrupt) || err == nil && (loadErr != nil || !slices.EqualFunc(entries, f.entries, isSameEntry)) {
@@ -114,22 +113,11 @@ func (f *fixture) decode(t *testing.T, stub *node.Stub, record []byte) error {
 	return nil
 }
 
-// buildPath returns the pruned leaf for key, or 0. Another path is pending beside it.
-func (f *fixture) buildPath(stub *node.Stub, record, key []byte) (node.Reference, error) {
-	builder := f.newBuilder()
-	defer f.paths.ResetPaths(builder)
-	if isAdded, err := f.paths.AddPath(stub, record, key, builder); !isAdded {
-		return 0, err
-	}
-	_, _ = f.paths.AddPath(stub, record, nil, builder)
-	return f.paths.BuildPath(0, builder)
-}
-
 // decodePath fails the test unless record gives no pruned leaf, a valid one that covers key, or ErrCorrupt with nothing allocated.
 func (f *fixture) decodePath(t *testing.T, stub *node.Stub, record, key []byte) (hasPath bool, err error) {
 	t.Helper()
 	blockCount := f.allocator.blockCount
-	pruned, err := f.buildPath(stub, record, key)
+	pruned, err := f.decoder.DecodePath(stub, record, key, f.newBuilder())
 	if pruned == 0 {
 		if err != nil && !errors.Is(err, segment.ErrCorrupt) || f.allocator.blockCount != blockCount {
 			t.Fatalf("error is %v after %d allocations, expected nil or ErrCorrupt after none", err, f.allocator.blockCount-blockCount)

@@ -58,7 +58,7 @@ type Scheduler struct {
 // CountJobs returns the number of jobs since the last Flush.
 func (s *Scheduler) CountJobs() int { return s.jobCount }
 
-// TakeScratch returns memory for a hash that only other jobs read. It is valid until Flush returns.
+// TakeScratch returns memory for a hash that no node stores. It is valid until the first call after Flush.
 func (s *Scheduler) TakeScratch() *trie.Hash {
 	if len(s.scratch) == cap(s.scratch) {
 		s.scratch = make([]trie.Hash, 0, 2*len(s.scratch)+64) // The earlier jobs keep the former array.

@@ -1,8 +1,6 @@
 package nodestore
 
 import (
-	"sync"
-
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/leaf"
 	"github.com/proofjoin/proofjoin/internal/store/node"
@@ -45,46 +43,21 @@ func estimatePathBytes(stub *node.Stub) int64 {
 	return siblingBytes + int64(stub.ByteCount)/int64(stub.GetCount())
 }
 
-var pathDecoders = sync.Pool{New: func() any { return new(leaf.PathDecoder) }}
-
 // loadPaths sets the pruned result of those of loads that have a key, unless the whole leaf has to be loaded after all. contents is
 // parallel to loads. If isCached, r.builder allocates from r.allocator, and the results go to the stubs.
 func (s *source) loadPaths(r *leafReader, loads []leafLoad, contents [][]byte, isCached bool) error {
-	decoder := pathDecoders.Get().(*leaf.PathDecoder)
-	defer pathDecoders.Put(decoder)
-	var pending [leaf.MaxPendingPathCount]*leafLoad
-	for next := 0; next < len(loads); {
-		count := 0
-		for ; next < len(loads) && count < len(pending); next++ {
-			if load := &loads[next]; load.pruned != nil {
-				isAdded, err := decoder.AddPath(load.stub, contents[next], load.key, &r.builder)
-				if err != nil {
-					decoder.ResetPaths(&r.builder)
-					return err
-				}
-				if pending[count] = load; isAdded {
-					count++
-				}
-			}
+	for index, load := range loads {
+		if load.pruned == nil {
+			continue
 		}
-		if err := s.buildPaths(r, decoder, pending[:count], isCached); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *source) buildPaths(r *leafReader, decoder *leaf.PathDecoder, pending []*leafLoad, isCached bool) error {
-	defer decoder.ResetPaths(&r.builder)
-	for index, load := range pending {
 		r.allocator.Allocated = r.allocator.Allocated[:0]
-		pruned, err := decoder.BuildPath(index, &r.builder)
-		if err != nil {
+		pruned, err := r.decoder.DecodePath(load.stub, contents[index], load.key, &r.builder)
+		switch {
+		case err != nil:
 			return err
-		}
-		if !isCached || s.snapshot.store.cache.leaves.addPrunedLeaf(s.tree, load.stub, fragment.Get(pruned)) {
+		case !isCached || pruned == 0 || s.snapshot.store.cache.leaves.addPrunedLeaf(s.tree, load.stub, fragment.Get(pruned)):
 			*load.pruned = pruned
-		} else {
+		default:
 			r.allocator.Heap.Free(r.allocator.Allocated)
 		}
 	}
