@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -32,8 +33,14 @@ func newBackupCommand() *cobra.Command {
 func newRestoreCommand() *cobra.Command {
 	options := cluster.RestoreOptions{SkipsExpiryWait: hasFaultInjection}
 	command := &cobra.Command{
-		Use: "restore FILE", Short: "Verify a backup and make it the state of stopped replicas", Args: cobra.ExactArgs(1),
+		Use: "restore FILE|ARCHIVE", Short: "Verify a backup and make it the state of stopped replicas", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("until-height") && options.Target.Height == 0 {
+				return errors.New("--until-height is 0, expected at least 1")
+			}
+			if command.Flags().Changed("until-time") && options.Target.Time.IsZero() {
+				return errors.New("--until-time is in the year 1, expected a time of the archive")
+			}
 			options.BackupPath, options.Progress = arguments[0], command.ErrOrStderr()
 			header, height, err := cluster.Restore(command.Context(), options)
 			if err != nil {
@@ -46,6 +53,10 @@ func newRestoreCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&options.Directory, "dir", "", "`directory` of a replica or a cluster, without data directories")
 	command.Flags().Uint64Var(&options.Height, "height", 0, "height to resume at, as printed by the first replica's restore")
+	command.Flags().Uint64Var(&options.Target.Height, "until-height", 0, "restore an archive's state at this `height`")
+	command.Flags().TimeVar(&options.Target.Time, "until-time", time.Time{}, []string{time.RFC3339Nano}, "restore an archive's last state at or before this `time`, such as 2027-01-08T19:00:00Z")
+	command.Flags().BoolVar(&options.Target.SkipsLaterTakedowns, "skip-later-takedowns", false, "keep the documents that were taken down after the restored state")
+	command.MarkFlagsMutuallyExclusive("until-height", "until-time")
 	requireFlags(command, "dir")
 	return command
 }

@@ -43,6 +43,7 @@ func newRootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		newAccountCommand(),
+		newArchiveCommand(),
 		newBackupCommand(),
 		newBenchCommand(),
 		newChangesCommand(),

@@ -61,29 +61,38 @@ func (p *pipeline) findLoggedWriteHeight() (height uint64, isComplete bool) {
 	return max(cache.writeHeight, p.lastWriteHeight.Load()), cache.isComplete
 }
 
-// PrepareBackup leases the newest certified root, and returns the function that writes its backup. Unless
-// allowsLoss is set, that root has every write that the log holds now, or the error wraps ErrIncompleteBackup.
-func (r *Replica) PrepareBackup(ctx context.Context, allowsLoss bool) (func(io.Writer) error, error) {
+// acquireBackupLease leases the newest certified root for holder. Unless allowsLoss is set, that root has
+// every write that the log holds now, or the error wraps ErrIncompleteBackup.
+func (r *Replica) acquireBackupLease(ctx context.Context, holder *backupHolder, allowsLoss bool) (*leaseTable, *lease, error) {
 	p := r.pipeline.Load()
 	if p == nil {
-		return nil, r.refuseAsUnavailable()
+		return nil, nil, r.refuseAsUnavailable()
 	}
 	highest := p.certificates.getHighestHeader()
 	blocks, err := p.waitForLoggedWrites(ctx, &highest)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	leases, holder := &p.checkpointer.leases, &backupHolder{}
+	leases := &p.checkpointer.leases
 	held, err := p.checkpointer.acquireCopyLease(holder, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := checkBackupRoot(&held.root.Header, &highest, blocks); err != nil && !allowsLoss {
+		leases.releaseBelow(holder, held.root.Header.Height+1)
+		return nil, nil, fmt.Errorf("%w; pass --allow-loss to back it up anyway", err)
+	}
+	return leases, held, nil
+}
+
+// PrepareBackup returns the function that writes the backup of the root that acquireBackupLease selects.
+func (r *Replica) PrepareBackup(ctx context.Context, allowsLoss bool) (func(io.Writer) error, error) {
+	holder := &backupHolder{}
+	leases, held, err := r.acquireBackupLease(ctx, holder, allowsLoss)
 	if err != nil {
 		return nil, err
 	}
 	height := held.root.Header.Height
-	release := func() { leases.releaseBelow(holder, height+1) }
-	if err := checkBackupRoot(&held.root.Header, &highest, blocks); err != nil && !allowsLoss {
-		release()
-		return nil, fmt.Errorf("%w; pass --allow-loss to back it up anyway", err)
-	}
 	renew := func() error {
 		if leases.renewAtHeight(holder, height) == nil {
 			return fmt.Errorf("the lease of height %d has ended", height)
@@ -91,7 +100,7 @@ func (r *Replica) PrepareBackup(ctx context.Context, allowsLoss bool) (func(io.W
 		return nil
 	}
 	return func(output io.Writer) error {
-		defer release()
+		defer leases.releaseBelow(holder, height+1)
 		return statesync.WriteBackup(output, statesync.Checkpoint{View: held.view, Metadata: held.root.getMetadata()}, renew)
 	}, nil
 }

@@ -36,6 +36,7 @@ func (s *server) newAdminServer() *http.Server {
 	} {
 		mux.HandleFunc("GET "+path, s.requireOperator(handler))
 	}
+	s.addArchiveRoutes(mux)
 	return &http.Server{Handler: mux, ReadHeaderTimeout: readTimeout, IdleTimeout: idleTimeout}
 }
 

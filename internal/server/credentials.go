@@ -1,12 +1,17 @@
 package server
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"net/http"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/signedrequest"
 )
+
+// maxOperatorBodyBytes exceeds the request for a chunk with the most fingerprints.
+const maxOperatorBodyBytes = 4 << 20
 
 // requireOperator returns handler for the requests that the replica's own key has signed.
 func (s *server) requireOperator(handler http.HandlerFunc) http.HandlerFunc {
@@ -16,8 +21,14 @@ func (s *server) requireOperator(handler http.HandlerFunc) http.HandlerFunc {
 			http.Error(response, "this path needs a signed request; use `proofjoin backup` or `proofjoin profile` of this release", http.StatusForbidden)
 			return
 		}
-		signed := signedrequest.Request{Method: request.Method, Path: request.URL.Path, RawQuery: request.URL.RawQuery}
-		err := s.credentials.Verify(header, signed, s.replica.AuthorizeOperator)
+		body, err := io.ReadAll(http.MaxBytesReader(response, request.Body, maxOperatorBodyBytes))
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusBadRequest)
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		signed := signedrequest.Request{Method: request.Method, Path: request.URL.Path, RawQuery: request.URL.RawQuery, Body: body}
+		err = s.credentials.Verify(header, signed, s.replica.AuthorizeOperator)
 		if errors.Is(err, signedrequest.ErrNeedsChallenge) {
 			response.Header().Set(signedrequest.ChallengeHeader, s.credentials.GetChallenge())
 		}

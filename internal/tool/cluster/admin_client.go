@@ -13,13 +13,22 @@ import (
 // OpenAdminPath returns the body of a GET of target, a path with its query, at the admin address of the replica in
 // replicaDirectory. It signs the request with the key in that directory.
 func OpenAdminPath(ctx context.Context, replicaDirectory, target string) (io.ReadCloser, error) {
-	adminURL, err := getAdminURL(replicaDirectory)
+	client, adminURL, err := newAdminClient(replicaDirectory)
 	if err != nil {
 		return nil, err
 	}
+	return openURL(ctx, client, adminURL+target)
+}
+
+// newAdminClient returns a client that signs with the key in replicaDirectory, and the URL of that replica's admin address.
+func newAdminClient(replicaDirectory string) (*http.Client, string, error) {
+	adminURL, err := getAdminURL(replicaDirectory)
+	if err != nil {
+		return nil, "", err
+	}
 	keys, err := membership.LoadKeys(replicaDirectory)
 	if err != nil {
-		return nil, fmt.Errorf("the request needs the replica's key, so run this as the replica's user: %w", err)
+		return nil, "", fmt.Errorf("the request needs the replica's key, so run this as the replica's user: %w", err)
 	}
-	return openURL(ctx, &http.Client{Transport: &signedrequest.Transport{Key: keys.Peer, Base: http.DefaultTransport}}, adminURL+target)
+	return &http.Client{Transport: &signedrequest.Transport{Key: keys.Peer, Base: http.DefaultTransport}}, adminURL, nil
 }

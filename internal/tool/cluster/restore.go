@@ -6,27 +6,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/schollz/progressbar/v3"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
-	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
-	"github.com/proofjoin/proofjoin/internal/tool/terminal"
+	"github.com/proofjoin/proofjoin/internal/tool/archive"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // RestoreOptions describes a restore.
 type RestoreOptions struct {
 	// Directory is a stopped replica's, or a stopped cluster's. No replica in it may have data.
-	Directory  string
+	Directory string
+	// BackupPath is a backup file, or the location of an archive, of which Target selects a state.
 	BackupPath string
+	Target     archive.Target
 	// Height is where the cluster resumes, and must be the same for all replicas. The default is the
 	// Unix time in milliseconds. Heights grow far more slowly than that, so it is above every height
 	// that the cluster has signed, also after earlier restores.
@@ -65,23 +64,13 @@ func restoreBackup(ctx context.Context, options RestoreOptions, fileSystem vfs.F
 	if err != nil {
 		return header, 0, err
 	}
-	file, err := os.Open(options.BackupPath)
+	input, err := openRestoreInput(ctx, options.BackupPath, options.Target, roster, progress)
 	if err != nil {
 		return header, 0, err
 	}
-	defer file.Close()
-	information, err := file.Stat()
-	if err != nil {
-		return header, 0, err
-	}
-	bar := terminal.NewProgressBar(progress, max(information.Size(), 1), progressbar.OptionShowBytes(true), progressbar.OptionSetDescription("restoring"))
-	defer bar.Close()
-	reader, err := statesync.NewBackupReader(io.TeeReader(file, bar), genesis)
-	if err != nil {
-		return header, 0, err
-	}
-	header = reader.GetMetadata().Certificate.Header
-	intent := checkpoint.RestoreIntent{Version: checkpoint.RestoreIntentVersion, BackupHeaderHash: fmt.Sprintf("%x", header.Hash())}
+	defer input.close()
+	header = input.header
+	intent := checkpoint.RestoreIntent{Version: checkpoint.RestoreIntentVersion, BackupHeaderHash: input.id}
 	addOutgoingVoters := func() error {
 		outgoing, err := findOutgoingVoters(roster, options, progress)
 		return errors.Join(err, targets.addDirectories(outgoing))
@@ -99,7 +88,7 @@ func restoreBackup(ctx context.Context, options RestoreOptions, fileSystem vfs.F
 	roster.RestoreHeight, intent.Height = height, height
 	expiryTime := getWriteExpiryTime(height, time.Now())
 	if len(targets.replicas) > 0 {
-		position, err := importBackup(ctx, reader, roster, genesis, targets.replicas[0].getStagedState())
+		position, err := importBackup(ctx, input, roster, genesis, targets.replicas[0].getStagedState())
 		if err == nil && pending == nil {
 			err = addOutgoingVoters() // Only now does roster have the changes and the epoch certificates of the backup.
 		}
@@ -127,15 +116,16 @@ func restoreBackup(ctx context.Context, options RestoreOptions, fileSystem vfs.F
 }
 
 // importBackup writes the state for roster.RestoreHeight to incoming, with the newest members that roster or the backup has.
-func importBackup(ctx context.Context, reader *statesync.BackupReader, roster *membership.Roster, genesis *checkpoint.Chain, incoming string) (position consensus.Position, err error) {
-	if err := reader.Import(ctx, incoming); err != nil {
+func importBackup(ctx context.Context, input *restoreInput, roster *membership.Roster, genesis *checkpoint.Chain, incoming string) (position consensus.Position, err error) {
+	metadata, err := input.importState(ctx, incoming, roster.RestoreHeight)
+	if err != nil {
 		return position, err
 	}
 	store, err := store.Open(incoming, store.Options{})
 	if err != nil {
 		return position, err
 	}
-	position, err = writeRestoredCheckpoint(store, reader.GetMetadata(), roster, genesis)
+	position, err = writeRestoredCheckpoint(store, metadata, roster, genesis)
 	return position, errors.Join(err, store.Close())
 }
 

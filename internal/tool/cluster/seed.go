@@ -6,15 +6,15 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
-	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
-	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/tool/archive"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -26,26 +26,18 @@ type Seed struct {
 	store      *store.Store
 }
 
-// OpenSeed verifies the backup at backupPath against the members.json at rosterPath, which is that of the
+// OpenSeed verifies the backup file or the newest state of the archive at backupPath against the members.json at rosterPath, which is that of the
 // backup's cluster. It unpacks it into a temporary directory, which Close removes.
 func OpenSeed(ctx context.Context, backupPath, rosterPath string) (_ *Seed, err error) {
 	roster, err := membership.LoadRoster(rosterPath)
 	if err != nil {
 		return nil, err
 	}
-	genesis, err := checkpoint.NewChain(roster)
-	if err != nil {
-		return nil, err
-	}
-	file, err := os.Open(backupPath)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	reader, err := statesync.NewBackupReader(file, genesis)
+	input, err := openRestoreInput(ctx, backupPath, archive.Target{}, roster, io.Discard)
 	if err != nil {
 		return nil, fmt.Errorf("verify %s against %s: %w", backupPath, rosterPath, err)
 	}
+	defer input.close()
 	seed := &Seed{}
 	if seed.directory, err = createTemporaryDirectory(os.TempDir()); err != nil {
 		return nil, err
@@ -55,7 +47,7 @@ func OpenSeed(ctx context.Context, backupPath, rosterPath string) (_ *Seed, err 
 			err = errors.Join(err, seed.Close())
 		}
 	}()
-	if err := reader.Import(ctx, seed.directory.getPath()); err != nil {
+	if _, err := input.importState(ctx, seed.directory.getPath(), input.header.Height+1); err != nil {
 		return nil, fmt.Errorf("%s: %w", backupPath, err)
 	}
 	if seed.store, err = store.Open(seed.directory.getPath(), store.Options{}); err != nil {

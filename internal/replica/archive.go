@@ -1,0 +1,54 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/statesync"
+	"github.com/proofjoin/proofjoin/internal/state"
+)
+
+// archiveHolder holds the leases of all snapshots for archives. Such a lease spans many requests, so it ends only by its timeout.
+type archiveHolder struct{}
+
+// OfferSnapshot leases the root that acquireBackupLease selects. previousHeight is that of the archive's newest snapshot, or 0.
+func (r *Replica) OfferSnapshot(ctx context.Context, previousHeight uint64, allowsLoss bool) (*statesync.ArchiveOffer, error) {
+	holder := &backupHolder{}
+	leases, held, err := r.acquireBackupLease(ctx, holder, allowsLoss)
+	if err != nil {
+		return nil, err
+	}
+	height := held.root.Header.Height
+	defer leases.releaseBelow(holder, height+1)
+	current, err := state.LoadCatalog(held.view.Snapshot())
+	if err != nil {
+		return nil, err
+	}
+	offer := &statesync.ArchiveOffer{Metadata: held.root.getMetadata().Encode(), Catalog: current.Encode()}
+	if offer.Manifest, err = held.view.Manifest(); err != nil {
+		return nil, err
+	}
+	if previousHeight > 0 {
+		if offer.PurgeScope, err = state.GetPurgeScope(held.view.Snapshot(), previousHeight); err != nil {
+			return nil, err
+		}
+	}
+	leases.renewAtHeight(archiveHolder{}, height)
+	return offer, nil
+}
+
+// ReadSnapshotChunk renews the lease of OfferSnapshot, and returns the chunk that request names, unless that is empty.
+func (r *Replica) ReadSnapshotChunk(height uint64, request []byte) ([]byte, error) {
+	p := r.pipeline.Load()
+	if p == nil {
+		return nil, r.refuseAsUnavailable()
+	}
+	held := p.checkpointer.leases.renewAtHeight(archiveHolder{}, height)
+	if held == nil {
+		return nil, api.Refusef(api.NotRetained, "the lease of height %d has ended", height)
+	}
+	if len(request) == 0 {
+		return nil, nil
+	}
+	return held.view.AppendChunk(nil, request)
+}

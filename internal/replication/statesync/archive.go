@@ -1,0 +1,17 @@
+package statesync
+
+import (
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
+)
+
+// ArchiveOffer describes the state that a replica retains for a snapshot of an archive. It travels as JSON.
+type ArchiveOffer struct {
+	// Metadata is an encoded checkpoint.Metadata.
+	Metadata []byte `json:"metadata"`
+	Manifest []byte `json:"manifest"`
+	// Catalog is the value of the state's schema leaf.
+	Catalog trie.Value `json:"catalog"`
+	// PurgeScope covers the takedowns after the height of the archive's previous snapshot.
+	PurgeScope store.PurgeScope `json:"purge_scope"`
+}

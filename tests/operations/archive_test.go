@@ -1,0 +1,57 @@
+package operations
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/tool/archive"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/social"
+)
+
+func (f *fixture) listArchive(location string) (descriptions []archive.Description) {
+	f.t.Helper()
+	requireNoError(f.t, json.Unmarshal([]byte(mustRunCommand(f.t, "archive", "verify", "--dir", f.Directory, "--json", location)), &descriptions))
+	return descriptions
+}
+
+func TestRestoreFromAnArchiveAppliesLaterTakedowns(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2})
+	location := filepath.Join(t.TempDir(), "archive")
+	requireCommandError(t, "has no snapshot", "archive", "list", "--dir", f.Directory, location)
+	requireCommandError(t, "expected a positive duration", "archive", "snapshot", "--dir", f.Directory, "--retention", "0s", location)
+	f.mustWriteProfiles(100)
+	archived, removed := slices.Clone(f.acknowledged[1:]), f.acknowledged[0]
+	requireContains(t, mustRunCommand(t, "archive", "snapshot", "--dir", f.Replicas[0].Directory, "--retention", "48h", location), "48h")
+	f.mustWriteProfiles(10)
+	_, err := f.session.Write(t.Context(), f.key, proofjoin.Takedown("profiles", proofjoin.Fields{"owner": removed}))
+	requireNoError(t, err)
+	requireContains(t, mustRunCommand(t, "archive", "snapshot", "--dir", f.Replicas[1].Directory, location), "48h")
+
+	f.Kill()
+	f.removeData(0, 1)
+	requireContains(t, mustRunCommand(t, "restore", "--dir", f.Directory, "--until-height", fmt.Sprint(f.listArchive(location)[0].Height), location), "applied too: 1.")
+	clustertest.StartAll(t, f.Cluster)
+	f.acknowledged = archived
+	f.requireAcknowledged(0, 1)
+	var rejected *proofjoin.RejectedError
+	if _, err := f.session.Write(t.Context(), f.key, social.PutProfile(removed, "name", "bio")); !errors.As(err, &rejected) {
+		t.Fatalf("error of a put of the taken-down profile is %v, expected a rejection", err)
+	}
+
+	// The archive continues across the restore.
+	mustRunCommand(t, "archive", "snapshot", "--dir", f.Directory, location)
+	f.Kill()
+	mustRunCommand(t, "check", "--dir", f.Directory)
+	f.removeData(0, 1)
+	mustRunCommand(t, "restore", "--dir", f.Directory, location)
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0)
+}
