@@ -35,6 +35,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Reads and proofs over nodes and fragments](node-prover.md)
 - [Hashing in batches](batched-hashing.md)
 - [The record and the delta of a leaf](leaf-records.md)
+- [Loading one path of a leaf](path-loads.md)
 - [Preallocated segments, and their footers](segment-footers.md)
 - [A purge by fingerprint](purge.md)
 - [Repair in place](repair.md)
@@ -67,6 +68,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Metering writes](metering.md)
 - [The size of a job's step](job-step-size.md)
 - [The CPU of a write outside the store](write-cpu.md)
+- [The CPU of a write from disk](disk-write-cpu.md)
 
 ## Replication
 

@@ -42,4 +42,4 @@ replica use several peers without agreed checkpoint heights: it asks each to lea
 ## Later
 
 Without compaction, the cost of a checkpoint is the inner pages that it repeats, and the bound became 8 s of work; see [state-store.md](state-store.md).
-It is now 1 to 8 s, by the duration of the last checkpoint; see [slow-restarts.md](bugs/slow-restarts.md).
+It is now 1 to 8 s, by the duration of the last checkpoint; see [slow-restarts.md](bugs/slow-restarts.md) and [disk-write-cpu.md](disk-write-cpu.md).

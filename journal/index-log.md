@@ -25,9 +25,9 @@ It then gives the new locations to the stubs, between two commits. `Open` loads 
 |---|---|
 | The lists of added and removed stubs of each commit, as first planned | Not built. A checkpoint takes an older snapshot, so the lists would be kept by version, with copies of the labels, because the stubs are freed. Evictions and the cleaner would need lists too, and one missed entry would lose data |
 | A mark or a version on each stub | It shows neither a deleted leaf nor a moved record |
-| **Comparison with the previous checkpoint**: a partition by its hash, and a stub by a fingerprint of its hash and location | Chosen. Commits record nothing, and a deleted leaf is one that no run copies. It costs the summary |
+| **Comparison with the previous checkpoint**: a partition by its hash, and a stub by a fingerprint of its hash | Chosen. Commits record nothing, and a deleted leaf is one that no run copies. It costs the summary |
 
-The fingerprint has a secret seed, so that no client can make two collide. It omits the delta, since any delta from the same record to the same hash will do.
+The fingerprint has a secret seed, so that no client can make two collide. It omits the location and the delta, since any that lead to the same hash will do; [disk-write-cpu.md](disk-write-cpu.md) has the gain.
 
 ## Which segments it removes
 

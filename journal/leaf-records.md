@@ -47,6 +47,8 @@ and the footers still lack their fingerprints.
 **Sparse fragments of long entries** looked like the next gain, but four edits take it from 5.2 to 2.5 µs. In a replica (3,000 writes/s, 600 feeds/s, two alternating runs), decoding took 2.08 and 1.83 s of 10
 against 1.96 and 2.25, and hashing in proofs 0.13 and 0.17 against 0.09 and 0.10. That is no gain in one pair and 4% of the replica in the other, and every feed pays, so it was removed.
 
+Each long entry has its own hash since [loads of one path](path-loads.md).
+
 **S2** saves 10% for 1 to 2 µs. In the first format, zstd saved 6% more for 5 to 9 µs more. The workload's texts hardly compress, so real ones may shift that.
 
 ## Decoding, in µs
