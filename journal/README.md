@@ -83,6 +83,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The log's retention, and a catch-up without pauses](log-retention.md)
 - [Changing members safely](membership.md)
 - [The height after a restore](restore-height.md)
+- [Incremental backups and archived blocks](archive.md)
 - [Replacing a state or a log from inside its directory](directory-replacement.md)
 - [An epoch of one voter never ends](sole-voter-growth.md)
 - [Non-voters are leaves of the relay tree](non-voters-as-leaves.md)

@@ -16,10 +16,11 @@ import (
 )
 
 func newArchiveCommand() *cobra.Command {
-	return newCommandGroup("archive", "Keep incremental backups",
+	return newCommandGroup("archive", "Keep incremental backups, and the blocks between them",
 		newArchiveSnapshotCommand(),
+		newArchiveBlocksCommand(),
 		newArchiveListCommand("list", "List the states that an archive can restore", false),
-		newArchiveListCommand("verify", "Read every object of an archive, and check it against the certified roots", true),
+		newArchiveListCommand("verify", "Read every object of an archive, and report any damage", true),
 	)
 }
 

@@ -4,9 +4,13 @@ import (
 	"context"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
 )
+
+// maxBlockRangeBytes bounds the memory of one response, except for its last block.
+const maxBlockRangeBytes = 8 << 20
 
 // archiveHolder holds the leases of all snapshots for archives. Such a lease spans many requests, so it ends only by its timeout.
 type archiveHolder struct{}
@@ -51,4 +55,29 @@ func (r *Replica) ReadSnapshotChunk(height uint64, request []byte) ([]byte, erro
 		return nil, nil
 	}
 	return held.view.AppendChunk(nil, request)
+}
+
+// ReadBlockRange returns the encoded blocks after the encoded position and up to the newest certified root, or nil if there are none.
+func (r *Replica) ReadBlockRange(encodedPosition []byte) ([]byte, error) {
+	position, err := consensus.DecodePosition(encodedPosition)
+	if err != nil {
+		return nil, err
+	}
+	// The indexes of such a position belong to another log.
+	if position.Height < r.roster.Load().RestoreHeight {
+		return nil, statesync.ErrBlocksUnavailable
+	}
+	p := r.pipeline.Load()
+	if p == nil {
+		return nil, r.refuseAsUnavailable()
+	}
+	root := p.checkpointer.getNewestCertified()
+	if root == nil {
+		return nil, r.refuseAsUnavailable()
+	}
+	blocks, err := statesync.ReadBlockRange(p.node, position, root.getMetadata(), maxBlockRangeBytes)
+	if blocks == nil {
+		return nil, err
+	}
+	return blocks.Encode(), nil
 }

@@ -2,11 +2,13 @@ package server
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 )
 
 // archiveHandler returns the body of the response. height is that of the query.
@@ -24,6 +26,7 @@ func (s *server) addArchiveRoutes(mux *http.ServeMux) {
 		api.ArchiveChunkPath: func(_ *http.Request, height uint64, body []byte) ([]byte, error) {
 			return s.replica.ReadSnapshotChunk(height, body)
 		},
+		api.ArchiveBlocksPath: func(_ *http.Request, _ uint64, body []byte) ([]byte, error) { return s.replica.ReadBlockRange(body) },
 	} {
 		mux.HandleFunc("POST "+path, s.requireOperator(handler.serveRequest))
 	}
@@ -36,7 +39,10 @@ func (h archiveHandler) serveRequest(response http.ResponseWriter, request *http
 		return
 	}
 	body, _ := io.ReadAll(request.Body) // requireOperator has it in memory.
-	if body, err = h(request, height, body); err != nil {
+	if body, err = h(request, height, body); errors.Is(err, statesync.ErrBlocksUnavailable) {
+		http.Error(response, err.Error(), http.StatusGone)
+		return
+	} else if err != nil {
 		http.Error(response, err.Error(), http.StatusServiceUnavailable)
 		return
 	}

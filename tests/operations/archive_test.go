@@ -4,9 +4,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/tool/archive"
@@ -54,4 +56,47 @@ func TestRestoreFromAnArchiveAppliesLaterTakedowns(t *testing.T) {
 	mustRunCommand(t, "restore", "--dir", f.Directory, location)
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0)
+}
+
+func TestFollowedBlocksRestoreAcrossAnEpochAndARestore(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2, NonVoting: 1})
+	location := filepath.Join(t.TempDir(), "archive")
+	follower := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "archive", "blocks", "--dir", f.Directory, "--follow", "--interval", "200ms", location)
+	requireNoError(t, follower.Start())
+	t.Cleanup(func() { _ = follower.Wait() }) // The end of the test has killed it.
+	waitUntilArchived := func() {
+		clustertest.WaitUntil(t, "the archive has the last write", func() error {
+			output, err := runCommand(t, "archive", "list", "--dir", f.Directory, "--json", location)
+			var descriptions []archive.Description
+			if err != nil || json.Unmarshal([]byte(output), &descriptions) != nil || descriptions[len(descriptions)-1].LastHeight < f.session.Height() {
+				return fmt.Errorf("the list is %s", output)
+			}
+			return nil
+		})
+	}
+	restore := func(arguments ...string) {
+		f.Kill()
+		f.removeData(0, 1, 2)
+		mustRunCommand(t, append([]string{"restore", "--dir", f.Directory, location}, arguments...)...)
+		clustertest.StartAll(t, f.Cluster)
+	}
+	waitUntilArchived()
+	stopLoad := f.startLoad()
+	mustRunCommand(t, f.getMemberArguments("promote", "2", "--quorum", "2")...)
+	stopLoad()
+	f.mustWriteProfiles(10)
+	archived, archivedTime := slices.Clone(f.acknowledged), time.Now()
+	f.mustWriteProfiles(10)
+	waitUntilArchived()
+	restore("--until-time", archivedTime.Format(time.RFC3339Nano))
+	f.acknowledged = archived
+	f.requireAcknowledged(0, 2)
+
+	// The follower has outlasted the outage, and has taken a snapshot of the restored cluster.
+	waitUntilArchived()
+	f.mustWriteProfiles(10)
+	waitUntilArchived()
+	restore()
+	f.requireAcknowledged(1)
 }

@@ -7,6 +7,8 @@ const (
 	ArchiveOfferPath = "/archive/offer"
 	// ArchiveChunkPath renews the lease of ArchiveHeightParameter, and answers the chunk request in the body, if there is one.
 	ArchiveChunkPath = "/archive/chunk"
+	// ArchiveBlocksPath answers with the blocks after the log position in the body, or with status 410 if the log lacks them.
+	ArchiveBlocksPath = "/archive/blocks"
 )
 
 // ArchiveHeightParameter is a decimal height in the query.

@@ -21,3 +21,8 @@ func (n *Node) VisitLogTail(position Position, visit func(height uint64, payload
 		}
 	}
 }
+
+// ReadBlockAfter is ReadBlock on the log of n. It does not affect NextBlock.
+func (n *Node) ReadBlockAfter(position, committed Position) (Block, bool, error) {
+	return ReadBlock(n.log, &position, committed, 0)
+}

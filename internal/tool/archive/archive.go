@@ -1,7 +1,8 @@
-// Package archive keeps incremental snapshots of a cluster in an object store, and restores them.
+// Package archive keeps incremental snapshots and the blocks of a cluster in an object store, and restores any of their states.
 //
 //	snapshots/SEQUENCE     the index of a snapshot: its certificate, its manifest, and the layers of each subtree
 //	layers/SEQUENCE-SHA256 a chunk of package transfer for one subtree, which may refer to the entries of the layer before it
+//	blocks/FIRST-LAST      consecutive blocks; the name ends with "-certified" if the last has its certificate
 //
 // Each object is one Zstandard frame with a checksum. No operation takes a lock, so none is left behind by a crash. These rules
 // make concurrent and interrupted ones safe:
@@ -9,6 +10,9 @@
 //  1. Snapshot N+1 refers only to layers of snapshot N and to its own, which have its sequence number.
 //  2. Its index is written last, and only if that name is free. So one of two concurrent writers fails.
 //  3. Pruning keeps the newest snapshot and all layers with a later sequence number, and deletes an index before its layers.
+//  4. Committed blocks never differ, so their objects may overlap and be written again.
+//
+// See journal/archive.md.
 package archive
 
 import (

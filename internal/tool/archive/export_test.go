@@ -10,6 +10,9 @@ import (
 // MaxChainLength is maxChainLength.
 const MaxChainLength = maxChainLength
 
+// CompressObject is compressObject.
+var CompressObject = compressObject
+
 // WithObjects returns a with another object store.
 func (a *Archive) WithObjects(objects objectstore.Store) *Archive {
 	return &Archive{objects, a.roster, a.genesis}

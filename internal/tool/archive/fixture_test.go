@@ -38,15 +38,14 @@ type fixture struct {
 	texts map[string]string
 }
 
-func startFixture(t *testing.T, options cluster.InitOptions) *fixture {
+func startFixture(t *testing.T) *fixture {
 	t.Helper()
-	return startFixtureAt(t, options, filepath.Join(t.TempDir(), "archive"))
+	return startFixtureAt(t, filepath.Join(t.TempDir(), "archive"))
 }
 
-func startFixtureAt(t *testing.T, options cluster.InitOptions, location string) *fixture {
+func startFixtureAt(t *testing.T, location string) *fixture {
 	t.Helper()
-	options.Replicas = max(options.Replicas, 1)
-	f := &fixture{Cluster: clustertest.Start(t, options), t: t, random: rand.New(rand.NewPCG(1, 2)), texts: map[string]string{}}
+	f := &fixture{Cluster: clustertest.Start(t, cluster.InitOptions{Replicas: 1}), t: t, random: rand.New(rand.NewPCG(1, 2)), texts: map[string]string{}}
 	client, key := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{})
 	f.key, f.session = key, client.NewSession()
 	var err error
@@ -101,10 +100,10 @@ func (f *fixture) putPosts(first, end, step int) (height uint64) {
 	return f.write(operations...)
 }
 
-func (f *fixture) takeDownPost(number int) (height uint64) {
+func (f *fixture) takeDownPost(number int) {
 	f.t.Helper()
 	delete(f.texts, getPostID(number))
-	return f.write(proofjoin.Takedown("posts", proofjoin.Fields{"id": getPostID(number)}))
+	f.write(proofjoin.Takedown("posts", proofjoin.Fields{"id": getPostID(number)}))
 }
 
 func (f *fixture) addSnapshotTo(target *archive.Archive, options archive.SnapshotOptions) (archive.SnapshotResult, error) {

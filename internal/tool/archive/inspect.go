@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,31 +23,52 @@ type Description struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// Describe returns the snapshots, oldest first. With readsAll, it also verifies every layer against the certified roots.
-func (a *Archive) Describe(ctx context.Context, readsAll bool) (descriptions []Description, err error) {
+// Describe returns the snapshots, oldest first. With readsAll, it also verifies every layer against the certified roots, and the
+// checksums and the certificates of the blocks.
+func (a *Archive) Describe(ctx context.Context, readsAll bool) ([]Description, error) {
 	sequences, err := a.requireSequences(ctx)
 	if err != nil {
 		return nil, err
 	}
-	isVerified := map[string]bool{}
-	for _, sequence := range sequences {
-		description := Description{Name: getSnapshotName(sequence)}
+	allBlocks, err := a.listBlockObjects(ctx)
+	if err != nil {
+		return nil, err
+	}
+	descriptions, isVerified, nextHeight := make([]Description, len(sequences)), map[string]bool{}, uint64(noHeight)
+	for index, sequence := range slices.Backward(sequences) {
+		d := &descriptions[index]
+		d.Name = getSnapshotName(sequence)
 		s, err := a.readSnapshot(ctx, sequence)
 		if err == nil {
-			description.Height, description.Time = s.getHeader().Height, s.getHeader().Time().UTC()
-			description.LastHeight, description.LastTime = description.Height, description.Time
-		}
-		if err == nil && readsAll {
-			err = a.verifyLayers(ctx, s, isVerified)
+			d.Height, d.Time = s.getHeader().Height, s.getHeader().Time().UTC()
+			blocks, gap := selectBlockObjects(allBlocks, d.Height, nextHeight)
+			d.LastHeight, d.LastTime, nextHeight = d.Height, d.Time, d.Height
+			if err = a.describeBlocks(ctx, d, blocks, readsAll); err == nil && readsAll {
+				err = a.verifyLayers(ctx, s, isVerified)
+			}
+			err = cmp.Or(err, gap)
 		}
 		if errors.Is(err, ErrDamaged) {
-			description.Problem = err.Error()
+			d.Problem = err.Error()
 		} else if err != nil {
 			return nil, err
 		}
-		descriptions = append(descriptions, description)
 	}
 	return descriptions, nil
+}
+
+// describeBlocks sets the last state of d to that of objects. Without readsAll, it reads only the last of them.
+func (a *Archive) describeBlocks(ctx context.Context, d *Description, objects []blockObject, readsAll bool) error {
+	if !readsAll {
+		objects = objects[max(len(objects)-1, 0):]
+	}
+	return runConcurrently(ctx, len(objects), func(ctx context.Context, index int) error {
+		blocks, err := a.readBlocks(ctx, objects[index])
+		if err == nil && index == len(objects)-1 {
+			d.LastHeight, d.LastTime = blocks.End.Position.Height, time.UnixMicro(blocks.End.Position.Timestamp).UTC()
+		}
+		return err
+	})
 }
 
 // verifyLayers skips the subtrees in isVerified, and adds those of s unless it fails.

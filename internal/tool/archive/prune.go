@@ -14,14 +14,15 @@ type PruneResult struct {
 	DeletedCount int
 }
 
-// Prune deletes each snapshot that is more than the retention older than the newest, and then the objects that no
-// snapshot needs. It uses certified times, so no clock can make it delete more. It deletes nothing if an index that it reads is damaged.
+// Prune deletes each snapshot that is more than the retention older than the newest, and then the layers and the blocks that no
+// other one needs. It uses certified times, so no clock can make it delete more. It deletes nothing if an index that it reads is damaged.
 func (a *Archive) Prune(ctx context.Context) (result PruneResult, err error) {
 	sequences, err := a.requireSequences(ctx)
 	if err != nil {
 		return result, err
 	}
 	var minTime time.Time
+	var minHeight uint64
 	isNeeded := map[string]bool{}
 	for index, sequence := range slices.Backward(sequences) {
 		s, err := a.readSnapshot(ctx, sequence)
@@ -35,6 +36,7 @@ func (a *Archive) Prune(ctx context.Context) (result PruneResult, err error) {
 			result.DeletedCount = index + 1
 			break
 		}
+		minHeight = s.getHeader().Height
 		isNeeded[getSnapshotName(sequence)] = true
 		for _, stored := range slices.Concat(s.Chains...) {
 			isNeeded[stored.Name] = true
@@ -54,7 +56,10 @@ func (a *Archive) Prune(ctx context.Context) (result PruneResult, err error) {
 			return result, err
 		}
 	}
-	return result, nil
+	return result, a.deleteObjects(ctx, blockPrefix, func(name string) bool {
+		object, isValid := parseBlockName(name)
+		return isValid && object.lastHeight <= minHeight
+	})
 }
 
 // deleteObjects deletes the objects under prefix that isObsolete selects.

@@ -102,6 +102,14 @@ func (a *Archive) requireSequences(ctx context.Context) ([]uint64, error) {
 	return sequences, err
 }
 
+func (a *Archive) readNewestSnapshot(ctx context.Context) (*snapshot, error) {
+	sequences, err := a.requireSequences(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.readSnapshot(ctx, sequences[len(sequences)-1])
+}
+
 func (a *Archive) readSnapshot(ctx context.Context, sequence uint64) (*snapshot, error) {
 	name := getSnapshotName(sequence)
 	content, err := a.readObject(ctx, name)

@@ -10,14 +10,13 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/tool/archive"
-	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/social"
 )
 
 func TestSnapshotSizeFollowsTheChange(t *testing.T) {
 	t.Parallel()
 	const postCount = 10000
-	f := startFixture(t, cluster.InitOptions{})
+	f := startFixture(t)
 	f.putPosts(0, postCount, 1)
 	first, firstTexts := f.addSnapshot(archive.SnapshotOptions{}), maps.Clone(f.texts)
 	f.putPosts(0, postCount, 100)
@@ -39,7 +38,7 @@ func TestSnapshotSizeFollowsTheChange(t *testing.T) {
 
 func TestEverySnapshotOfARandomHistoryIsRestorable(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{})
+	f := startFixture(t)
 	f.putPosts(0, 500, 1)
 	textsByHeight, maxLength := map[uint64]map[string]string{}, 0
 	for round := range archive.MaxChainLength + 2 {
@@ -61,7 +60,7 @@ func TestEverySnapshotOfARandomHistoryIsRestorable(t *testing.T) {
 
 func TestSnapshotHoldsNoBytesOfAnEarlierTakedown(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{})
+	f := startFixture(t)
 	f.putPosts(0, 1000, 1)
 	// A deleted quote leaves a pinned copy of the first version in a layer, and the takedown then changes nothing of that quote.
 	f.write(f.newPost(2000, getPostID(7)), f.newPost(2001, getPostID(7)))
@@ -100,7 +99,7 @@ func TestSnapshotHoldsNoBytesOfAnEarlierTakedown(t *testing.T) {
 
 func TestDamagedOrMissingLayerIsReportedAndNotInherited(t *testing.T) {
 	t.Parallel()
-	checkDamagedLayers(t, startFixture(t, cluster.InitOptions{}))
+	checkDamagedLayers(t, startFixture(t))
 }
 
 func checkDamagedLayers(t *testing.T, f *fixture) {
@@ -131,7 +130,7 @@ func checkDamagedLayers(t *testing.T, f *fixture) {
 
 func TestDamagedIndexStopsSnapshotsAndPruning(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.InitOptions{})
+	f := startFixture(t)
 	f.putPosts(0, 100, 1)
 	first, firstTexts := f.addSnapshot(archive.SnapshotOptions{}), maps.Clone(f.texts)
 	f.putPosts(0, 100, 10)
@@ -153,14 +152,14 @@ func TestDamagedIndexStopsSnapshotsAndPruning(t *testing.T) {
 	f.addSnapshot(archive.SnapshotOptions{})
 	f.requireRestore(archive.Target{}, f.texts)
 
-	other := startFixture(t, cluster.InitOptions{})
+	other := startFixture(t)
 	_, err = other.addSnapshotTo(other.archive.WithObjects(f.objects), archive.SnapshotOptions{})
 	requireError(t, err, "is no snapshot of this cluster")
 }
 
 func TestInterruptedSnapshotOrPruningLosesNothing(t *testing.T) {
 	t.Parallel()
-	checkInterruptions(t, startFixture(t, cluster.InitOptions{}))
+	checkInterruptions(t, startFixture(t))
 }
 
 func checkInterruptions(t *testing.T, f *fixture) {
@@ -202,7 +201,7 @@ func checkInterruptions(t *testing.T, f *fixture) {
 
 func TestLaterOfTwoConcurrentSnapshotsFails(t *testing.T) {
 	t.Parallel()
-	checkConcurrentSnapshots(t, startFixture(t, cluster.InitOptions{}))
+	checkConcurrentSnapshots(t, startFixture(t))
 }
 
 func checkConcurrentSnapshots(t *testing.T, f *fixture) {

@@ -110,20 +110,16 @@ func (a *Archive) AddSnapshot(ctx context.Context, source SnapshotSource, option
 // prepareSnapshot reads the newest snapshot, and leases the next one.
 func (w *snapshotWriter) prepareSnapshot(ctx context.Context, options SnapshotOptions) error {
 	a := w.archive
-	sequences, err := a.listSequences(ctx)
-	if err != nil {
-		return err
-	}
 	var previousHeight uint64
-	w.previous = &snapshot{snapshotIndex: snapshotIndex{Retention: DefaultRetention}}
-	if len(sequences) > 0 {
-		newest := sequences[len(sequences)-1]
-		// Its retention is unknown after damage, and a guess could prune too much.
-		if w.previous, err = a.readSnapshot(ctx, newest); errors.Is(err, ErrDamaged) {
-			return fmt.Errorf("%w; delete that object to continue from the snapshot before it", err)
-		} else if err != nil {
-			return err
-		}
+	var err error
+	switch w.previous, err = a.readNewestSnapshot(ctx); {
+	case errors.Is(err, ErrEmpty):
+		w.previous = &snapshot{snapshotIndex: snapshotIndex{Retention: DefaultRetention}}
+	case errors.Is(err, ErrDamaged): // The retention is unknown then, and a guess could prune too much.
+		return fmt.Errorf("%w; delete that object to continue from the snapshot before it", err)
+	case err != nil:
+		return err
+	default:
 		previousHeight = w.previous.getHeader().Height
 	}
 	offer, err := w.source.FetchOffer(ctx, previousHeight)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/tool/archive"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
@@ -53,6 +54,23 @@ func AddArchiveSnapshot(ctx context.Context, target *archive.Archive, options Ar
 	return result, err
 }
 
+// AddArchiveBlocks is writer.AddBlocks from the most advanced of the replicas in directory that has the blocks.
+func AddArchiveBlocks(ctx context.Context, writer *archive.BlockWriter, directory string) (result archive.BlockResult, err error) {
+	local, err := findLocalMembers(directory)
+	if err != nil {
+		return result, err
+	}
+	var directories []string
+	for _, source := range fetchBackupSources(ctx, local.current) {
+		directories = append(directories, source.directory)
+	}
+	err = tryArchiveSources(ctx, directories, ArchiveOptions{}, func(source *archiveSource) (err error) {
+		result, err = writer.AddBlocks(ctx, source.fetchBlocks)
+		return err
+	})
+	return result, err
+}
+
 // tryArchiveSources calls use for one replica after another, until it ends for a cause other than that replica.
 func tryArchiveSources(ctx context.Context, directories []string, options ArchiveOptions, use func(*archiveSource) error) error {
 	var failures []error
@@ -68,7 +86,7 @@ func tryArchiveSources(ctx context.Context, directories []string, options Archiv
 	return errors.Join(failures...)
 }
 
-var errArchiveSource = errors.New("the replica has failed")
+var errArchiveSource = errors.New("request to the replica")
 
 // archiveSource is the client of one replica's admin address.
 type archiveSource struct {
@@ -86,15 +104,25 @@ func (s *archiveSource) post(ctx context.Context, path string, height uint64, bo
 	if err != nil {
 		return nil, err
 	}
-	response, err := sendRequest(s.client, request)
+	response, err := s.client.Do(request)
 	if err == nil {
-		defer response.Close()
-		body, err = io.ReadAll(response)
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errArchiveSource, err)
+	switch {
+	case err != nil:
+	case response.StatusCode == http.StatusOK:
+		return body, nil
+	case response.StatusCode == http.StatusGone:
+		err = statesync.ErrBlocksUnavailable
+	default:
+		err = fmt.Errorf("%s answered with status %d: %.1000q", url, response.StatusCode, bytes.TrimSpace(body))
 	}
-	return body, nil
+	return nil, fmt.Errorf("%w: %w", errArchiveSource, err)
+}
+
+func (s *archiveSource) fetchBlocks(ctx context.Context, position consensus.Position) ([]byte, error) {
+	return s.post(ctx, api.ArchiveBlocksPath, position.Height, position.Encode())
 }
 
 // FetchOffer implements archive.SnapshotSource.

@@ -1,0 +1,44 @@
+# Incremental backups and archived blocks
+
+## Problem
+
+Each `backup` wrote the whole state, and verified it by a trial restore that needed as much space again. Writes after the last one were lost. The target was a second backup of under 25% after 1% of the
+documents changed, or 5% as blocks, with no scratch copy, and no bytes of an earlier takedown in it.
+
+## What a snapshot stores
+
+Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Copy the store's new segments | They follow the store's write amplification and its cleaner, hold records that await a purge, tie the backup to one replica's files and format, and cannot be checked against the root without opening them |
+| Content-addressed leaves | A change of 1% of the entries touches 1 − 0.99ⁿ of the leaves: 27% at 32 entries, 47% at 64 |
+| Only blocks after one full backup | The log does not last from one daily run to the next, a restore would execute every write since, and blocks keep taken-down bytes |
+| **The chunks of a state sync, as differences by entry** | Chosen. The replica already answers a request with fingerprints of known entries by runs that refer to them, so the archive stores that answer as it is |
+
+The unit is a subtree of the manifest, not a chunk. Chunks are greedy groups, whose bounds all move when one subtree grows. Two subtrees are nested or disjoint, so a new one takes the largest old one that it overlaps as its base.
+
+The writer reads the base to compute the fingerprints. A stored list of them would avoid that read, but the writer could then not hash the result, and a collision, in about one chunk of 30,000, would be found only by a restore.
+
+## Takedowns
+
+A chain keeps replaced entries, also in a subtree that the takedown itself does not change: a deleted quote leaves its pinned copy there. So the writer applies the purge's own scope and fingerprints to every entry of a chain, and restarts the
+chains with a match. A fingerprinter understands one schema, so a schema change restarts all chains.
+
+| Finding the takedowns after a restored height | Verdict |
+|---|---|
+| Parse the later blocks | A block also has rejected takedowns, so anybody could remove any document from a restore |
+| Have the replica list them with the blocks | No certificate covers the list |
+| **Restore the newest state first, and read its tombstones** | Chosen. It doubles the time of such a restore. A drop deletes its collection's tombstones, so the states before schema changes are read too |
+
+A tombstone has only the hash of its key, so the restore scans the keys of the affected collections.
+
+## Concurrency without a lock
+
+A lock in S3 needs an expiry, and a paused holder outlives it. Instead, the index of snapshot N+1 is created only if absent, and layers carry their snapshot's number, so pruning can tell the remains of a dead writer from the work of a live one.
+Blocks were first to be named by their first height and created only if absent, to exclude a second writer. But two writers that start from different snapshots overlap anyway. With both heights in the name, overlaps are harmless, and a second writer is redundancy.
+
+## A height without a certificate
+
+A replica keeps only its newest certificates, so the archive has one for each interval. Headers form a hash chain, which lets a later certificate cover an earlier header, but only after the blocks between them have executed.
+Executing on and going back would need the store to hold two checkpoints. The restore runs twice instead, and shares the first run with the search for takedowns.
