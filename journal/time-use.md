@@ -80,3 +80,7 @@ The CPU time is flat, as on one machine: feeds 26% with their loads, all loads 2
 a replay. That copied everything for 130 s, and left it further behind than before.
 
 So, in this order: change the pace, overlap the reads of a block, make fewer reads, and sync by difference.
+
+## After the first changes
+
+The question: do the [new pace](flow-regressions.md#a-slow-tail-of-voters-limited-the-rate), which only a model has checked, and the overlapped reads hold on machines of unequal speed?
