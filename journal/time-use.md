@@ -22,18 +22,21 @@ The recorder polls the heights every 20 ms, so each time is about 10 ms late. Wa
 | Step | Least time | Counted as |
 |---|--:|---|
 | A block is committed everywhere | 7 ms | Two relay hops of 1 ms out, back and out again, and one sync |
-| It is executed | 35 ms for 1,000 writes, which is 10,000 a second | 1.6 reads a write, [as modelled](store-studies.md), at the 46,000 reads/s that such a disk has served. The CPU needs 7 ms beside that, at 53 µs a write on 8 cores |
+| It is executed | 15 ms for 1,000 writes, which is 10,000 a second | 1.6 reads a write, [as modelled](store-studies.md), at 106,000 reads/s. The CPU needs 7 ms beside that, at 53 µs a write on 8 cores |
 | It is served | 4 ms | Two hops for the signatures, and two for the certificate |
-| **Proposal to served** | **46 ms**; 81 ms at 20,000 writes/s | |
-| **A feed** | **3 ms** | One round trip, one read of 0.7 ms, 33 µs of proving and 250 µs of verifying |
-| **Writes/s** | **29,000** | 46,000 reads/s at 1.6 a write |
+| **Proposal to served** | **26 ms**; 41 ms at 20,000 writes/s | |
+| **A feed** | **2.4 ms** | One round trip, one read, 33 µs of proving and 250 µs of verifying |
+| **Writes/s** | **66,000** | 106,000 reads/s at 1.6 a write |
+
+The disk's figures are the median guest's, from random direct reads of 4 KiB for one second before the replica started: 17,000 a second with one in progress, 83,000 with 32 and 106,000 with 256. The slowest guest reached 33,000.
+My first count used 46,000, the most that a replica had ever drawn, and so took a limit of the software for the disk's.
 
 ## Before tuning: 8fc98aa
 
 | Offered feeds/s; writes/s | Seconds | Feeds/s | Feed, median; slowest 1% | Writes/s | Write, median; slowest 1% | Proposal to served at half of the replicas | Times the limit |
 |---|--:|--:|--:|--:|--:|--:|--:|
-| 150,000; 10,000 | 30 | 143,903 | 10; 132 ms | 8,974 | 2.9; 9.6 s | 427 ms | 9 |
-| **150,000; 20,000** | 45 | 144,523 | 11; 8,585 ms | **6,179** | 5.4; 10 s | 351 ms | 4.7 by the write rate |
+| 150,000; 10,000 | 30 | 143,903 | 10; 132 ms | 8,974 | 2.9; 9.6 s | 427 ms | 16 by that time |
+| **150,000; 20,000** | 45 | 144,523 | 11; 8,585 ms | **6,179** | 5.4; 10 s | 351 ms | 11 by the write rate |
 | 250,000; 5,000 | 25 | 226,639 | 17; 9,044 ms | 5,071 | 0.4; 4.5 s | 252 ms | |
 
 None of 4,320 compared answers was wrong, and none of 4,320 writes that were read back was lost. Three to five generators could not carry their 87 MB/s, fell behind their schedules and then
@@ -84,3 +87,44 @@ So, in this order: change the pace, overlap the reads of a block, make fewer rea
 ## After the first changes
 
 The question: do the [new pace](flow-regressions.md#a-slow-tail-of-voters-limited-the-rate), which only a model has checked, and the overlapped reads hold on machines of unequal speed?
+
+Commit 82dcd12 ran on other guests, with 90 generators. Its changes were not measured one by one at this size.
+
+| Offered feeds/s; writes/s | Seconds | Feeds/s | Feed, median; slowest 1% | Writes/s | Write, median; slowest 1% | Proposal to served at half of the replicas | Times the limit | Feeds per CPU second |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 150,000; 10,000 | 30 | 150,000 | 5; 418 ms | 10,004 | 0.26; 0.75 s | 167 ms | 6.4 by that time | 748 |
+| **150,000; 20,000** | 45 | 149,900 | 8; 50 ms | **14,290** | 1.3; 2.5 s | 638 ms | 4.6 by the write rate | 557 |
+| 250,000; 5,000 | 25 | 246,223 | 8; 664 ms | 4,959 | 0.28; 1.1 s | 169 ms | | 1,166 |
+
+In the second row no feed failed and no call timed out; the excess writes were refused. In the first, the median generator's p99 was 26 ms, and one slow generator had all 625 failures. None of their 3,600 compared answers
+was wrong, and no write that was read back was lost. The third lacks the report of one generator, so nothing was compared; 10,099 of its feeds failed.
+
+| Milliseconds from the proposal, second row: median of 459 blocks; slowest 1% | Half of the replicas | 90% | The last |
+|---|--:|--:|--:|
+| Committed | 57; 106 | 73; 150 | 91; 210 |
+| Executed | 576; 762 | 1,626; 2,252 | Never |
+| Served | 638; 829 | 1,626; 2,252 | Never |
+
+| Mean over replicas | Fastest half | Fastest 90% | Slowest 10% | The last, replica 31 |
+|---|--:|--:|--:|--:|
+| Feeds/s | 3348 | 2815 | 435 | 0.0 |
+| Writes executed/s | 14331 | 14340 | 12700 | 10231 |
+| Cores: the replica | 4.6 | 4.6 | 3.4 | 2.6 |
+| Cores: network and other processes | 0.7 | 0.6 | 0.3 | 0.2 |
+| Cores: taken by the host | 0.2 | 0.3 | 2.1 | 3.3 |
+| Cores: idle | 2.4 | 2.4 | 2.2 | 1.8 |
+| Signature stage busy, % | 4.8 | 5.2 | 7.0 | 7.5 |
+| Execution stage busy, % | 79 | 83 | 93 | 97 |
+| Commit stage busy, % | 85 | 87 | 92 | 92 |
+| Checkpoint in progress, % | 15.4 | 16.0 | 16.8 | 18.0 |
+| Disk busy, % | 72 | 72 | 71 | 67 |
+| Disk reads/s | 51165 | 48662 | 34700 | 26459 |
+| Mean disk read, µs | 979 | 1068 | 1976 | 2362 |
+| Disk reads a write | 3.6 | 3.4 | 2.7 | 2.6 |
+| Disk writes, MB/s | 49 | 48 | 40 | 30 |
+| Sent to clients, MB/s | 142 | 119 | 18.3 | 0.0 |
+| Sent to peers, MB/s | 3.8 | 2.5 | 6.9 | 0.0 |
+
+**The leader no longer waits; the stages do.** Both are busy for about 85% of the time, with 2.4 cores idle and the disk at half of its rate. Execution waits for lookups, with their reads and decoding, in 70% of its busy time. Its steps follow each other:
+named documents take 31%, pins 38% and embedded copies 19%. The commit waits for leaves in 43% of its own. A burst of reads takes 1 ms each, against 59 µs for one alone, and the disk then idles while the results are used.
+The last replicas are again those whose hosts took 2 to 3 cores.
