@@ -90,7 +90,9 @@ func (d directory) Delete(ctx context.Context, name string) error {
 		return err
 	}
 	path := d.getPath(name)
-	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return configfile.SyncDirectory(filepath.Dir(path))

@@ -4,7 +4,9 @@ package objectstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 )
 
 // Store has objects whose names are paths with slashes. A write is atomic, and durable when it returns. All methods are
@@ -26,16 +28,22 @@ type Store interface {
 // TemporarySuffix ends the name of a write in progress, which starts with the name of its object.
 const TemporarySuffix = ".tmp"
 
-// IsLocation reports whether location names an existing directory, and not a file.
+// IsLocation reports whether location is a URL or names an existing directory, and so is no file.
 func IsLocation(location string) bool {
 	information, err := os.Stat(location)
-	return err == nil && information.IsDir()
+	return err == nil && information.IsDir() || strings.Contains(location, "://")
 }
 
-// Open returns the store at location, which is the path of a directory. It creates nothing.
+// Open returns the store at location, which is the path of a directory or a URL for openBucket. It creates nothing, and sends no request.
 func Open(location string) (Store, error) {
-	if location == "" {
-		return nil, errors.New("the archive's location is empty, expected a directory")
+	scheme, _, isURL := strings.Cut(location, "://")
+	switch {
+	case location == "":
+		return nil, errors.New("the archive's location is empty, expected a directory or s3://BUCKET/PREFIX")
+	case !isURL:
+		return directory(location), nil
+	case scheme != "s3":
+		return nil, fmt.Errorf("the archive's location has the scheme %q, expected a directory or s3://BUCKET/PREFIX", scheme)
 	}
-	return directory(location), nil
+	return openBucket(location)
 }
