@@ -59,6 +59,22 @@ The small rounds cannot fill a disk's queue. So the dry run came back in another
 once, and up to three run together. In one overloaded run each at scale 0.004 and `--memory 900MiB`, that gave 4,467 writes/s for 3,868, and a
 write p99 of 2.4 s for 7.1 s, at 4% more CPU a write. Three contended cores limited both.
 
+## Keeping the disk busy
+
+With the node store, [a fleet](time-use.md) left its disks idle for 38% of the time. Execution's dependent rounds waited behind the large batches of the previous block's commit, and nothing but those rounds read while that commit hashed.
+Now execution's reads start before the other waiting ones, and a group that has to wait for the previous commit loads its leaves meanwhile. A group that need not wait does as before, so the second search costs CPU time only under a backlog.
+
+The measurement used a model of a slow disk: files in tmpfs, and a sleep in each batch for 0.5 ms after a queue that serves 30,000 reads/s. Two replicas with 16 million documents and 1,300 MiB ran at the same time, each with its own
+such disk, and were offered 14,000 writes/s and 1,250 feeds/s.
+
+| Writes/s, in each pair | Before | After |
+|---|--:|--:|
+| Both changes; they were not measured apart | 7,382; 7,694 | 7,793; 7,794 |
+| On top of those, 2 blocks in the flow window in place of 4 | 7,902 | 7,887 |
+
+That is 1 to 6%, and the disk is still idle for a quarter of the time. Execution is now the limit: a block of 700 writes takes 75 ms there, in about 12 rounds, of which the three pin paths take half.
+The second row did not make the blocks much larger, which was not traced. Not built: reading the first round of each pin path beside the liked posts, which I estimate at 5%.
+
 ## Empty blocks drained the pipeline
 
 In that run a third of the writes were refused while each stage was only half busy. A trace of the blocks showed why. An overloaded leader proposes
