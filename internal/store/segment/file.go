@@ -89,7 +89,7 @@ func (s *Set) dropUnlistedBytes(f *file) {
 	if !f.hasUnlistedBytes {
 		return
 	}
-	if f.Fd() != vfs.InvalidFd && !f.isShared() && s.truncateFile(f) == nil {
+	if f.Fd() != vfs.InvalidFd && f.hasOneLink() && s.truncateFile(f) == nil {
 		f.hasUnlistedBytes = false
 	} else {
 		f.tags.Store(math.MaxUint64)
@@ -104,10 +104,11 @@ func (s *Set) truncateFile(f *file) error {
 	return errors.Join(syscall.Ftruncate(int(handle.Fd()), f.syncedBytes), handle.Sync(), handle.Close())
 }
 
-// isShared reports whether f may have a hard link in another directory, whose set needs bytes that this one does not.
-func (f *file) isShared() bool {
+// hasOneLink reports whether f can be changed through its path. A set in another directory may need bytes that this one does not,
+// and opening the path of a deleted file would create another.
+func (f *file) hasOneLink() bool {
 	var status syscall.Stat_t
-	return f.Fd() != vfs.InvalidFd && (syscall.Fstat(int(f.Fd()), &status) != nil || status.Nlink > 1)
+	return f.Fd() == vfs.InvalidFd || syscall.Fstat(int(f.Fd()), &status) == nil && status.Nlink == 1
 }
 
 // createFile creates the segment with the lowest free number.

@@ -404,3 +404,15 @@ func BenchmarkTakeFooter(b *testing.B) {
 		b.ReportMetric(float64(len(builder.takeFooter(builder.listedEnd)))/float64(count), "B/fingerprint")
 	}
 }
+
+// Another file at the path would hide the deletion from the scrubber until the next Open.
+func TestZeroingRefusesADeletedSegment(t *testing.T) {
+	m := newFooterModel(t, openNodeSet(t, vfs.Default, t.TempDir(), 0), 6)
+	requireNoError(t, errors.Join(m.appendRecord(m.NewStream(), 1, 1), m.Seal(), os.Remove(m.getPath(0))))
+	if err := m.ZeroRecords(m.selectRandomRecords(0)); !errors.Is(err, ErrMustRemove) {
+		t.Errorf("error is %v for a deleted segment, expected %v", err, ErrMustRemove)
+	}
+	if err := m.Scrub(0, func(int64) error { return nil }); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("the scrubber has error %v, expected %v", err, ErrCorrupt)
+	}
+}

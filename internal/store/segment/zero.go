@@ -8,11 +8,11 @@ import (
 )
 
 // CanBeZeroed reports whether ZeroRecords would accept r now.
-func (r Record) CanBeZeroed() bool { return !r.file.isShared() }
+func (r Record) CanBeZeroed() bool { return r.file.hasOneLink() }
 
 // ZeroRecords durably overwrites the content of records, which belong to one segment. No snapshot, view or manifest may use
 // them. After a crash or an error, any part of them may remain, and the call can be repeated.
-// It returns ErrMustRemove, and changes nothing, if the segment has a hard link in another directory.
+// It returns ErrMustRemove, and changes nothing, if the segment has a hard link in another directory, or its file was deleted.
 func (s *Set) ZeroRecords(records []Record) error {
 	if len(records) == 0 {
 		return nil
@@ -30,8 +30,8 @@ func (s *Set) ZeroRecords(records []Record) error {
 		if target.isRemoved {
 			return nil
 		}
-		if target.isShared() {
-			return fmt.Errorf("%w: segment %d has a hard link", ErrMustRemove, target.number)
+		if !target.hasOneLink() {
+			return fmt.Errorf("%w: segment %d has a second hard link, or was deleted", ErrMustRemove, target.number)
 		}
 		// This handle uses the kernel's cache, which permits writes of any alignment.
 		handle, err := s.fs.OpenReadWrite(s.getPath(target.number), vfs.WriteCategoryUnspecified)
