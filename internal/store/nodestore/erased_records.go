@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/proofjoin/proofjoin/internal/store/diskread"
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
@@ -64,5 +65,9 @@ func (s *Store) zeroRecords(ctx context.Context, records []segment.Record, lastV
 	}
 	s.cleaner.wake.Send() // It calls dropExpired.
 	s.zeroedBytes.Add(countRecordBytes(records))
-	return s.segments.ZeroRecords(records)
+	err := s.segments.ZeroRecords(records)
+	if diskread.IsMediaError(err) { // The next purge then finds the segment removed.
+		s.repairer.reportDamage(records[0].Location.GetSegment(), err)
+	}
+	return err
 }

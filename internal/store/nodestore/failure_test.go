@@ -234,6 +234,9 @@ func TestWrongRecordIsCorruption(t *testing.T) {
 		store.Latest().trees["plain"].root.Load().GetStub().SetLocation(location)
 		_, _, err = store.Latest().Tree("plain").Get(key)
 		requireErrorIs(t, err, engine.ErrCorrupt)
+		if count := store.GetStatistics().DamageCount; count != 1 {
+			t.Errorf("DamageCount is %d, expected 1 after a read of the wrong record", count)
+		}
 		batch := store.NewBatch()
 		batch.Tree("plain", trie.Plain).Delete(key)
 		_, err = batch.Commit()

@@ -27,7 +27,8 @@ type View struct {
 	allocator  node.HeapAllocator
 	partitions map[*node.Stub]*indexlog.Partition
 	closed     chan struct{}
-	closeOnce  func()
+	// closeOnce closes closed, and releaseSegments follows it.
+	closeOnce, releaseSegments func()
 }
 
 // OpenView retains the last checkpoint.
@@ -35,25 +36,26 @@ func (s *Store) OpenView() (*View, error) {
 	if s.background.Err() != nil {
 		return nil, engine.ErrClosed
 	}
+	view := &View{partitions: map[*node.Stub]*indexlog.Partition{}, closed: make(chan struct{})}
+	view.closeOnce = sync.OnceFunc(func() {
+		close(view.closed)
+		s.views.Delete(view)
+	})
+	// In this order, so that a purge lists every view of a checkpoint that it has replaced.
+	s.views.Store(view, nil)
 	data, release := s.segments.Retain()
+	view.releaseSegments = release
 	state, err := indexlog.DecodeState(data)
 	if err != nil {
-		release()
-		return nil, err
+		return nil, errors.Join(err, view.Close())
 	}
-	view := &View{state: state, partitions: map[*node.Stub]*indexlog.Partition{}, closed: make(chan struct{})}
+	view.state = state
 	trees := map[string]*treeState{}
 	for _, tree := range state.Trees {
 		trees[tree.Name] = newTreeState(tree.Name, view.buildRoot(&tree))
 	}
 	view.snapshot = newSnapshot(s, trees)
 	view.snapshot.view = view
-	view.closeOnce = sync.OnceFunc(func() {
-		close(view.closed)
-		s.views.Delete(view)
-		release()
-	})
-	s.views.Store(view, nil)
 	return view, nil
 }
 
@@ -89,6 +91,7 @@ func (s *Store) listViews() (views []*View) {
 // Close releases the checkpoint. Later reads that need the disk return ErrClosed.
 func (v *View) Close() error {
 	v.closeOnce()
+	v.releaseSegments()
 	return nil
 }
 

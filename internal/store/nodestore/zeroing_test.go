@@ -1,0 +1,78 @@
+package nodestore
+
+import (
+	"bytes"
+	"errors"
+	"path"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+)
+
+// newZeroingFixture returns a store whose next purge of secret zeroes a record between live ones. inject precedes each operation on its files.
+func newZeroingFixture(t *testing.T, entryCount int, limits Limits, inject func(errorfs.Op) error) (f *documentFixture, secret []byte) {
+	f = newDocumentFixture(t, engine.Options{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(inject)), EngineLimits: limits, SegmentBytes: 256 << 10}, entryCount, true)
+	secret = f.getDocument(entryCount / 2)
+	f.save(map[int][]byte{entryCount / 2: f.drawDocument()[:documentIDBytes]}) // An eviction keeps so short a delta.
+	return f, secret
+}
+
+// A view with many partitions takes longer to open than the rest of a checkpoint that has replaced the manifest.
+func TestPurgeWaitsForAViewThatOpensDuringItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	var store atomic.Pointer[Store]
+	views := make(chan *View, 1)
+	f, secret := newZeroingFixture(t, 20_000, newLimits(2, 1500, 2, 1), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename {
+			if purging := store.Swap(nil); purging != nil {
+				go func() {
+					view, _ := purging.OpenView() // It fails only after Close.
+					views <- view
+				}()
+				time.Sleep(time.Millisecond)
+			}
+		}
+		return nil
+	})
+	store.Store(f.Store)
+	done := make(chan error, 1)
+	go func() { done <- f.Purge(t.Context(), newDocumentScope(secret)) }()
+	view := <-views
+	time.Sleep(100 * time.Millisecond)
+	f.save(nil)
+	expireHistory(t, f.Store)
+	f.erased.dropExpired(f.recycler.firstVersion.Load())
+	requireNoError(t, errors.Join(view.Verify(t.Context()), view.Close(), <-done))
+	if f.GetStatistics().ZeroedBytes == 0 {
+		t.Error("ZeroedBytes is 0, expected the record of one leaf")
+	}
+}
+
+// The kernel reads a page before it overwrites a part of it, so a bad sector beside a dead record fails each attempt to zero that.
+func TestPurgeRemovesASegmentThatItCannotZero(t *testing.T) {
+	t.Parallel()
+	var badPath atomic.Value
+	f, secret := newZeroingFixture(t, 400, newLimits(12, 1500, 4, 8), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt && op.Path == badPath.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})
+	requireNoError(t, f.segments.Seal())
+	for name, content := range readFiles(t, f.options.FS) {
+		if bytes.Contains(content, secret) {
+			badPath.Store(path.Join("store", path.Base(name)))
+		}
+	}
+	requireErrorIs(t, f.Purge(t.Context(), newDocumentScope(secret)), syscall.EIO)
+	waitUntilRepaired(t, f.Store)
+	if requireNoError(t, f.Purge(t.Context(), newDocumentScope(secret))); isOnDisk(t, f.options.FS, secret) {
+		t.Error("the document is in a segment after the second purge, expected it in none")
+	}
+}
