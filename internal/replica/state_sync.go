@@ -48,8 +48,8 @@ func (r *Replica) syncState(ctx context.Context, node *consensus.Node, fetcher *
 		}
 		start := time.Now()
 		result, err := fetcher.Fetch(ctx, r.paths.PartialState, listSources())
-		// The offer has been compared with an original that is in use, or is the base. A leader has every acknowledged write.
-		isRedundant := (ownHeight > 0 || result.IsInPlace) && !before.HasReplacement || node.GetStatus().HasLeader
+		// The offer has been compared with an original that is in use. A leader has every acknowledged write.
+		isRedundant := ownHeight > 0 && !before.HasReplacement || node.GetStatus().HasLeader
 		if err == nil {
 			// A node that has just started may not have heard from the leader yet.
 			isRedundant = isRedundant || before.HasOriginal && r.waitForLeader(ctx, recoveryDelay)

@@ -14,6 +14,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/social"
 )
 
 // firstNonVoter is the index after those of the default voters.
@@ -54,6 +55,34 @@ func stopWithCorruptStateOnAFullDisk(t *testing.T) (f *fixture, paths checkpoint
 func TestFullDiskDeletesACorruptStateOnlyOnceALeaderExists(t *testing.T) {
 	t.Parallel()
 	f, _, segmentPath := stopWithCorruptStateOnAFullDisk(t)
+	// Two voters suffice for an offer, and elect no leader.
+	requireNoError(t, errors.Join(f.Replicas[0].Start(), f.Replicas[1].Start(), f.Replicas[firstNonVoter].Start()))
+	f.waitForReason(firstNonVoter, "no space left")
+	if _, err := os.Stat(segmentPath); err != nil {
+		t.Fatalf("a replica without a leader deleted its state: %v", err)
+	}
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(firstNonVoter)
+}
+
+func TestFullDiskDeletesTheBaseOfASyncOnlyOnceALeaderExists(t *testing.T) {
+	t.Parallel()
+	f, paths := startWithDataVolume(t, cluster.InitOptions{NonVoting: 1}, firstNonVoter)
+	for range 5 {
+		f.mustWriteProfiles(1000)
+	}
+	f.requireAcknowledged(firstNonVoter)
+	requireNoError(t, errors.Join(f.Replicas[firstNonVoter].Stop(), checkpoint.MarkCorrupt(paths.State)))
+	var edits []proofjoin.Operation
+	for index := range 1000 { // Nearly every leaf changes.
+		edits = append(edits, social.PutProfile(f.acknowledged[5*index], "name", "edited"))
+	}
+	_, err := f.session.Write(t.Context(), f.key, edits...)
+	requireNoError(t, err)
+	f.requireAcknowledged(0, 1)
+	requireNoError(t, f.Stop())
+	segmentPath, _ := findLargestSegment(t, f.Replicas[firstNonVoter])
+	limitFreeSpace(t, paths.Data, 128<<10)
 	// Two voters suffice for an offer, and elect no leader.
 	requireNoError(t, errors.Join(f.Replicas[0].Start(), f.Replicas[1].Start(), f.Replicas[firstNonVoter].Start()))
 	f.waitForReason(firstNonVoter, "no space left")
