@@ -10,16 +10,18 @@ import (
 // The limit of the reads in progress that are not for queries. The minimum keeps queries from stopping the commits.
 const (
 	maxReadCount = 8 * segment.MaxBatchLength
-	minReadCount = 2 * segment.MaxBatchLength
+	minReadCount = segment.MaxBatchLength
+	// queryReadWeight is the amount by which each read of a query lowers the limit.
+	queryReadWeight = 4
 )
 
 // ReadScheduler gives queries priority at the disk. A saturated disk delays each read in proportion to all reads in progress, and
-// has no priorities of its own. So each query that waits for the disk lowers the limit of the other reads by a batch. While the
-// disk is fast, few queries wait, and the others keep the deep queue that hides their own waits for a processor.
+// has no priorities of its own. It also divides its rate in proportion to them. So each read of a query lowers the limit of the
+// other reads. While queries need little of the disk, the others keep the deep queue that hides its latency.
 // See journal/node-cache.md. The zero value is ready for use.
 type ReadScheduler struct {
 	mutex sync.Mutex
-	// queryCount counts the batches of queries in progress, and readCount the other reads.
+	// queryCount counts the reads of queries in progress, and readCount the others.
 	queryCount, readCount int
 	// waiters has those with isDependent first, and is otherwise in order of arrival.
 	waiters []readWaiter
@@ -53,7 +55,7 @@ func (s *ReadScheduler) NewPool(batchCount int) *ReaderPool {
 }
 
 func (s *ReadScheduler) canStartLocked(readCount int) bool {
-	return s.readCount+readCount <= max(maxReadCount-s.queryCount*segment.MaxBatchLength, minReadCount)
+	return s.readCount+readCount <= max(maxReadCount-s.queryCount*queryReadWeight, minReadCount)
 }
 
 // startReads waits until readCount reads are within the limit, and counts them.

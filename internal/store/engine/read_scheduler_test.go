@@ -10,11 +10,11 @@ import (
 
 func TestQueriesLowerTheLimitOfOtherReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const batchCount, queryCount = 10, 20
+		const batchCount, queryCount, queryReadCount = 10, 20, 8
 		var scheduler ReadScheduler
-		queries, others := scheduler.NewQueryPool(1), scheduler.NewPool(batchCount)
+		queries, others := scheduler.NewQueryPool(batchCount), scheduler.NewPool(batchCount)
 		for range queryCount {
-			queries.Acquire(1)
+			queries.Acquire(queryReadCount)
 		}
 		var startedCount atomic.Int64
 		for range batchCount {
@@ -29,17 +29,17 @@ func TestQueriesLowerTheLimitOfOtherReads(t *testing.T) {
 				t.Errorf("%d batches have started %s, expected %d", startedCount.Load(), condition, expected)
 			}
 		}
-		checkStarted("beside many queries", 2)
+		checkStarted("beside many queries", 1)
 		for range queryCount - 3 {
-			queries.Release(1)
+			queries.Release(queryReadCount)
 		}
 		checkStarted("beside 3 queries", 5)
 		for range 3 {
-			queries.Release(1)
+			queries.Release(queryReadCount)
 		}
 		checkStarted("without queries", 8)
-		queries.Acquire(1) // A query does not wait for the others.
-		queries.Release(1)
+		queries.Acquire(queryReadCount) // A query does not wait for the others.
+		queries.Release(queryReadCount)
 		others.Release(segment.MaxBatchLength)
 		others.Release(segment.MaxBatchLength)
 		checkStarted("after 2 have ended", batchCount)

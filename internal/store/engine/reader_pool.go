@@ -29,7 +29,7 @@ func (p *ReaderPool) GetBatchCount() int { return p.batchCount }
 func (p *ReaderPool) Acquire(readCount int) {
 	_ = p.reads.Acquire(context.Background(), int64(readCount)) // It fails only with its context.
 	if p.isUrgent {
-		p.scheduler.addInProgress(1, 0)
+		p.scheduler.addInProgress(readCount, 0)
 	} else if p.scheduler != nil {
 		p.scheduler.startReads(readCount, p.isDependent)
 	}
@@ -38,7 +38,7 @@ func (p *ReaderPool) Acquire(readCount int) {
 // Release ends the readCount reads of one call of Acquire.
 func (p *ReaderPool) Release(readCount int) {
 	if p.isUrgent {
-		p.scheduler.addInProgress(-1, 0)
+		p.scheduler.addInProgress(-readCount, 0)
 	} else if p.scheduler != nil {
 		p.scheduler.addInProgress(0, -readCount)
 	}

@@ -31,7 +31,7 @@ func Open(directory string, options engine.Options) (*Store, error) {
 		options: options, limits: getLimits(options), segments: segments,
 		indexStreams: indexlog.Streams{First: segments.NewStream(), Later: segments.NewStream()},
 		hotStream:    segments.NewStream(), evictedStream: segments.NewStream(), coldStream: segments.NewStream(),
-		commitReaders: reads.NewPool(5), executionReaders: reads.NewDependentPool(4), proverReaders: reads.NewQueryPool(4),
+		commitReaders: reads.NewPool(5), executionReaders: reads.NewDependentPool(4), proverReaders: reads.NewQueryPool(7),
 		lookupReaders: reads.NewPool(2), viewReaders: reads.NewPool(2), backgroundReaders: reads.NewPool(2),
 	}
 	s.cache.initialize(options.CacheBytes)
