@@ -32,7 +32,7 @@ type Limits struct {
 
 // GetDefaultLimits returns the limits of a replica with ample memory, which doubles Leaf for the trees whose indexes would not fit.
 func GetDefaultLimits() Limits {
-	return Limits{Leaf: SizeLimit{EntryCount: 128, ByteCount: 8 << 10}, Fragment: SizeLimit{EntryCount: 32, ByteCount: 2 << 10}}
+	return Limits{Leaf: SizeLimit{EntryCount: 256, ByteCount: 8 << 10}, Fragment: SizeLimit{EntryCount: 32, ByteCount: 2 << 10}}
 }
 
 // CountBytes returns the total length of the keys and values of entries.

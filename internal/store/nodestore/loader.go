@@ -45,7 +45,8 @@ func newLoader(segments *segment.Set, options engine.Options) *Loader {
 func (l *Loader) selectLeafLimit(treeName string) node.SizeLimit {
 	var raised leafLimits
 	if l.options.EstimateTrees != nil {
-		raised = l.limits.raiseLeafLimits(nil, l.options.EstimateTrees(), l.options.CacheBytes)
+		// The margin keeps a low estimate, or the first writes, from starting a merge of what was just written.
+		raised = l.limits.raiseLeafLimits(nil, l.options.EstimateTrees(), l.options.CacheBytes*7/8)
 	}
 	return l.limits.getLeafLimit(raised, treeName)
 }

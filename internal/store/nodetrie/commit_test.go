@@ -95,14 +95,14 @@ func TestThinnedLeavesAndFragmentsMerge(t *testing.T) {
 
 func TestCommitLoadsOnlyTheLeavesThatItNeedsInOneBatch(t *testing.T) {
 	f := newDefaultFixture(t)
-	f.commit(listPuts(0, 128*200, 2, "a")...)
+	f.commit(listPuts(0, 256*200, 2, "a")...)
 	f.evictLeaves(isAlwaysTrue)
 	// Each leaf is full, so neither key beside the tree can join one.
 	f.commit(newPut(1<<40, "a"), convertToDeletions(listPuts(1<<30, 1<<30+1, 1, ""))[0])
 	if len(f.loadCounts) != 0 {
 		t.Fatalf("keys outside all labels loaded %v leaves, expected none", f.loadCounts)
 	}
-	f.commit(listPuts(0, 128*180, 64, "b")...)
+	f.commit(listPuts(0, 256*180, 128, "b")...)
 	if !slices.Equal(f.loadCounts, []int{90}) {
 		t.Errorf("the loads have %v leaves, expected one load of 90", f.loadCounts)
 	}
