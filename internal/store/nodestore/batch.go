@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -181,14 +180,11 @@ func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {
 	return nil
 }
 
-// commitAtOnce returns errCacheFull if it has to load leaves, and the cache is congested or has no room for them.
+// commitAtOnce returns errCacheFull unless the cache has room for the leaves that it has to load.
 func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer) error {
 	base := t.base.snapshot
 	source := takeSource(base, t.treeKey, commitRead)
 	defer source.release()
-	if base.store.cache.isCongested() {
-		source.budgetBytes = new(atomic.Int64)
-	}
 	root := t.base.state.getRoot()
 	root.Kind = t.kind
 	result, err := writer.CommitInWorkspace(&t.workspace, root, t.changes, base.version+1, source)

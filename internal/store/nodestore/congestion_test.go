@@ -39,19 +39,6 @@ func TestCongestedCacheAdmitsALeafAtItsSecondMiss(t *testing.T) {
 	}
 }
 
-func TestCommitInACongestedCacheRetainsNoLoadedLeaf(t *testing.T) {
-	store := openCongested(t)
-	var numbers []int
-	for number := 1000; number < numberCount; number += 1000 {
-		numbers = append(numbers, number)
-	}
-	usedBytes := store.cache.memory.GetUsedBytes()
-	newGenerator(2).putNumbers(t, store, numbers)
-	if actual, maxBytes := store.cache.memory.GetUsedBytes()-usedBytes, int64(len(numbers)<<10); actual > maxBytes {
-		t.Errorf("the commit took %d bytes, expected at most %d for its stubs and their paths", actual, maxBytes)
-	}
-}
-
 // TestEvictionKeepsABusyLeafWithoutAPrunedForm reads the only entry of a tree, as each query does with the schema.
 func TestEvictionKeepsABusyLeafWithoutAPrunedForm(t *testing.T) {
 	store, _ := newGenerator(1).openNumbers(t, 64<<20)

@@ -58,9 +58,12 @@ func (l Limits) raiseLeafLimits(current leafLimits, trees []engine.TreeSize, cac
 		if bestGain == 0 {
 			return raised
 		}
-		limit := l.getLeafLimit(raised, bestName)
-		raised[bestName] = node.SizeLimit{EntryCount: 2 * limit.EntryCount, ByteCount: 2 * limit.ByteCount}
+		raised[bestName] = doubleLimit(l.getLeafLimit(raised, bestName))
 	}
+}
+
+func doubleLimit(limit node.SizeLimit) node.SizeLimit {
+	return node.SizeLimit{EntryCount: 2 * limit.EntryCount, ByteCount: 2 * limit.ByteCount}
 }
 
 // estimateIndexBytes returns about the size of the index of tree, without deltas, if its leaves were cut at limit.
@@ -88,10 +91,31 @@ func (s *Store) getWriter(treeName string) *nodetrie.Writer {
 	return set.writers[writerKey{s.limits.getLeafLimit(set.raised, treeName), s.prefersSparse()}]
 }
 
+// inferLeafLimits returns the limits at which the first leaves of each tree were cut, as far as half of the cache would need them.
+// A Loader or an earlier run may have chosen a higher limit than raiseLeafLimits would, and every change would then split a leaf.
+func (s *Store) inferLeafLimits() leafLimits {
+	latest, inferred := s.Latest(), leafLimits{}
+	for name, maxLimit := range s.limits.raiseLeafLimits(nil, latest.ListTrees(), s.cache.limitBytes/2) {
+		limit, remainingCount := s.limits.Leaf, 1024
+		visitStubs(latest.trees[name].root.Load(), func(stub *node.Stub) bool {
+			for limit != maxLimit && !limit.IsWithin(int(stub.GetCount()), int(stub.ByteCount)) {
+				limit = doubleLimit(limit)
+				inferred[name] = limit
+			}
+			remainingCount--
+			return remainingCount > 0
+		})
+	}
+	return inferred
+}
+
 // raiseLeafLimit adapts s.writers to the size of the latest snapshot. It never lowers a limit, so a state whose size varies
 // around a threshold does not split and merge its leaves in turn. The caller holds writerMutex, or is Open.
 func (s *Store) raiseLeafLimit() {
-	current := cmp.Or(s.writers.Load(), &writerSet{})
+	current := s.writers.Load()
+	if current == nil {
+		current = &writerSet{raised: s.inferLeafLimits()}
+	}
 	raised := s.limits.raiseLeafLimits(current.raised, s.Latest().ListTrees(), s.cache.limitBytes)
 	if current.writers != nil && maps.Equal(current.raised, raised) {
 		return

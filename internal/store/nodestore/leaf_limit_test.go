@@ -96,6 +96,22 @@ func TestIndexShrinksWithTheCache(t *testing.T) {
 	})
 }
 
+func TestRestartKeepsTheLeafLimitUnlessTheCacheIsAmple(t *testing.T) {
+	g, options := newGenerator(1), newSmallLeafOptions(0)
+	options.EngineLimits = newLimits(16, 4000, 8, 64)
+	store := openStore(t, options)
+	g.putNumbers(t, store, g.Perm(numberCount))
+	requireNoError(t, store.Checkpoint(store.Latest(), nil))
+	// The estimated index of leaves of 8 entries has 1.9 MB, which is within the share of both caches.
+	for cacheBytes, expected := range map[int64]int{5 << 20: 16, 20 << 20: 8} {
+		options.CacheBytes, options.EngineLimits = cacheBytes, newLimits(8, 2000, 8, 64)
+		store = reopenStore(t, store, options)
+		if actual := store.getWriter("numbers").GetLeafLimit().EntryCount; actual != expected {
+			t.Errorf("a cache of %d bytes has leaves of %d entries, expected %d", cacheBytes, actual, expected)
+		}
+	}
+}
+
 func TestIndexOfAGrowingStateKeepsItsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newGenerator(1)

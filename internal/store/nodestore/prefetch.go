@@ -10,7 +10,7 @@ import (
 // PrefetchChanges loads what a commit of trees to the latest snapshot needs. It may run beside an earlier commit. It leaves errors to
 // the commit, and also the leaves beyond an eighth of the cache, for whose next versions that reserves memory.
 func (s *Store) PrefetchChanges(trees []engine.ChangedKeys) {
-	if s.IsResident() || s.cache.isCongested() {
+	if s.IsResident() {
 		return
 	}
 	latest, pin, err := s.pinLatest()
