@@ -115,12 +115,12 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 	c := &Core{config: config, now: now, election: election.NewMachine(config.Self), clockStep: clockStep{acceptedOrigin: getWallOrigin(now)}}
 	c.disk.state, c.handover.executedTimestamp = log.GetState(), config.Checkpoint.Timestamp
 	c.silentLostVoters = slices.Clone(config.LostVoters)
-	if base := log.GetBase(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {
+	if stored := log.GetCheckpoint(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {
 		c.position = config.Checkpoint
-	} else if base.Index > 0 {
+	} else if stored.Index > 0 {
 		var err error
-		if c.position, err = DecodePosition(base.Data); err != nil {
-			return nil, fmt.Errorf("raft log base: %w", err)
+		if c.position, err = DecodePosition(stored.Data); err != nil {
+			return nil, fmt.Errorf("raft log checkpoint: %w", err)
 		}
 	}
 	commitIndex, commitTerm := c.disk.state.Commit, c.disk.state.Term

@@ -86,7 +86,7 @@ type Node struct {
 	wake        chan struct{}
 	writes      chan *raftlog.Batch
 	written     chan struct{}
-	compactions chan raftlog.Base
+	compactions chan compaction
 	fetches     chan Fetch
 	stopped     chan struct{}
 
@@ -107,7 +107,7 @@ type Node struct {
 	changed chan struct{}
 }
 
-// Open reads the log. The caller must then call Run, which closes it.
+// Open reads the log after its last checkpoint. The caller must then call Run, which closes it.
 func Open(config Config) (*Node, error) {
 	config.Retention = cmp.Or(config.Retention, DefaultRetention)
 	config.FileSystem = cmp.Or(config.FileSystem, vfs.Default)
@@ -119,10 +119,13 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	log.OnDamage = func(err error) {
+		config.Logger.Error("raft log entries before the checkpoint are damaged, so peers must fetch them from another replica", "error", err)
+	}
 	n := &Node{
 		config: config, log: log, start: time.Now(), retention: NewRetention(config.Retention), cursor: config.Checkpoint,
 		wake: make(chan struct{}, 1), writes: make(chan *raftlog.Batch, 1), written: make(chan struct{}, 1),
-		compactions: make(chan raftlog.Base, 1), fetches: make(chan Fetch, fetchQueueLength),
+		compactions: make(chan compaction, 1), fetches: make(chan Fetch, fetchQueueLength),
 		stopped: make(chan struct{}), changed: make(chan struct{}),
 	}
 	n.core, err = NewCore(CoreConfig{
@@ -255,13 +258,16 @@ func (n *Node) ReportCheckpoint(position Position) {
 	defer n.mutex.Unlock()
 	n.retention.tailIndex = tailIndex
 	if base, isDue := n.retention.AddCheckpoint(position, current); isDue {
-		n.requestCompaction(base)
+		n.requestCompaction(base, position)
 	}
 }
 
-func (n *Node) requestCompaction(base raftlog.Base) {
+// compaction holds the arguments of raftlog.Log.Compact.
+type compaction struct{ base, checkpoint raftlog.Base }
+
+func (n *Node) requestCompaction(base raftlog.Base, checkpoint Position) {
 	select {
-	case n.compactions <- base:
+	case n.compactions <- compaction{base, checkpoint.toBase()}:
 	default: // The disk is busy, and a later checkpoint compacts further.
 	}
 }
@@ -407,8 +413,8 @@ func (n *Node) runWriter(ctx context.Context) error {
 				return err
 			}
 			n.written <- struct{}{}
-		case base := <-n.compactions:
-			if err := n.log.Compact(base); err != nil {
+		case request := <-n.compactions:
+			if err := n.log.Compact(request.base, request.checkpoint); err != nil {
 				return err
 			}
 		}

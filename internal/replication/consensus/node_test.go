@@ -295,6 +295,35 @@ func TestCorruptLogRejoinsFromItsCheckpoint(t *testing.T) {
 	})
 }
 
+// The replica that lags needs entries that two of its three peers cannot read.
+func TestDamageBeforeTheCheckpointCostsOnlyAnotherFetch(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		blocks := c.executeBlocks(5)
+		c.requireHeight(3, blocks[4].Height)
+		requireNoError(t, c.replicas[3].stop())
+		blocks = append(blocks, c.executeBlocks(60)...)
+		checkpoint := blocks[len(blocks)-1].Position
+		for _, index := range []uint32{1, 2} {
+			c.requireHeight(index, checkpoint.Height)
+			c.getNode(index).HoldLog(c.genesis)
+			c.getNode(index).ReportCheckpoint(checkpoint)
+			synctest.Wait()
+			requireNoError(t, c.replicas[index].stop())
+			c.replicas[index].unreadableSuffix.Store(new("3.raft"))
+			c.startNode(index, checkpoint)
+			if _, err := c.getNode(index).FindPosition(blocks[9].Height); err == nil {
+				t.Fatalf("replica %d has read a block of the unreadable segment", index)
+			}
+		}
+		c.startNode(3, blocks[4].Position)
+		c.requireBlocks(3, blocks[5:])
+		for index := range uint32(len(c.replicas)) {
+			c.requireIncarnation(index, 1)
+			requireNoError(t, c.replicas[index].stop())
+		}
+	})
+}
+
 func TestLogsOfAllReplicasReturnAfterAReadOutage(t *testing.T) {
 	for _, suffix := range []string{".raft", "/end"} {
 		runClusterTest(t, func(c *testCluster) {

@@ -65,7 +65,7 @@ func (r *Retention) AddFetch(fetch Fetch, committed Position) {
 	r.fetches[fetch.response.peer] = hold{index: fetch.GetIndex(), expiry: committed.Timestamp + fetchHoldTime.Microseconds()}
 }
 
-// AddCheckpoint records a durable checkpoint. It returns the argument for
+// AddCheckpoint records a durable checkpoint. It returns the base for
 // raftlog.Log.Compact, which is current if every entry must stay. It returns
 // false within getInterval after the last true, because each
 // compaction delays the log's writes by three syncs.
@@ -79,7 +79,7 @@ func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlo
 }
 
 // addEarlierPositions records the checkpoint at which the process started, and positions before it in ascending
-// order. It returns the argument for raftlog.Log.Compact, as AddCheckpoint does.
+// order. It returns the base for raftlog.Log.Compact, as AddCheckpoint does.
 func (r *Retention) addEarlierPositions(positions []Position, start Position, current raftlog.Base) raftlog.Base {
 	r.checkpoints = slices.Concat(positions, []Position{start}, r.checkpoints)
 	return r.chooseBase(start, current)

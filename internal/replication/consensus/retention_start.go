@@ -1,48 +1,31 @@
 package consensus
 
-import (
-	"context"
-	"errors"
+import "context"
 
-	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
-)
-
-// resumeRetention gives the Retention positions in place of the checkpoints of earlier processes, and compacts
+// resumeRetention gives the Retention the checkpoints that earlier processes stored in the log, and compacts
 // the log for the checkpoint at which this one started. A replica that restarts within Config.Retention would
 // otherwise never have a checkpoint that is old enough.
 func (n *Node) resumeRetention(ctx context.Context) error {
-	base, checkpoint := n.log.GetBase(), n.config.Checkpoint
-	if !n.log.HasEntry(checkpoint.Index, checkpoint.Term) || base.Index == 0 {
+	base, start := n.log.GetBase(), n.config.Checkpoint
+	if base.Index == 0 || start.Index <= base.Index {
 		return nil
 	}
-	cursor, err := DecodePosition(base.Data)
-	if err != nil {
-		return err
-	}
 	var positions []Position
-	for due := cursor.Timestamp; cursor.Index < checkpoint.Index && ctx.Err() == nil; {
-		entries, err := n.log.Read(cursor.Index, checkpoint.Index, fetchBytes)
-		if errors.Is(err, raftlog.ErrCompacted) {
-			return nil // A state sync or a later checkpoint has removed the entries.
+	for _, stored := range n.log.ListCheckpoints(ctx) {
+		if stored.Index >= start.Index {
+			break
 		}
+		position, err := DecodePosition(stored.Data)
 		if err != nil {
 			return err
 		}
-		for _, entry := range entries {
-			applied, err := cursor.advance(entry, checkpoint.CommitTerm)
-			if err != nil {
-				return err
-			}
-			if applied.isBlock() && cursor.Timestamp >= due && cursor.Index < checkpoint.Index {
-				positions, due = append(positions, cursor), cursor.Timestamp+n.retention.getInterval()
-			}
-		}
+		positions = append(positions, position)
 	}
-	current := n.log.GetBase()
+	current, isStored := n.log.GetBase(), start.Index <= n.log.GetCheckpoint().Index
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if next := n.retention.addEarlierPositions(positions, checkpoint, current); next.Index > current.Index {
-		n.requestCompaction(next)
+	if next := n.retention.addEarlierPositions(positions, start, current); next.Index > current.Index || !isStored {
+		n.requestCompaction(next, start)
 	}
 	return nil
 }

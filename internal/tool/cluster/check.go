@@ -159,7 +159,7 @@ func checkLog(directory replaceable.Directory, output io.Writer) error {
 		fmt.Fprintln(output, "log:          none is stored, so the replica needs that of its peers")
 		return nil
 	}
-	if err := raftlog.Verify(directory.FS, path); err != nil {
+	if err := raftlog.VerifyAll(directory.FS, path); err != nil {
 		return err
 	}
 	fmt.Fprintln(output, "log:          every synced record is present and matches its checksum")

@@ -30,7 +30,7 @@ func (l *Log) openEndFile(newestVersion byte) error {
 		openFile = slotfile.OpenReadOnly
 	}
 	file, end, err := openFile(l.fileSystem, path, endFormat)
-	if errors.Is(err, fs.ErrNotExist) && newestVersion < formatVersion {
+	if errors.Is(err, fs.ErrNotExist) && newestVersion < endFileVersion {
 		if l.isReadOnly {
 			return nil
 		}
@@ -52,7 +52,7 @@ func (l *Log) openEndFile(newestVersion byte) error {
 	case end == nil:
 		return fmt.Errorf("%w: %s has no valid record", ErrCorrupt, path)
 	// A segment of an older format never grows once the end file exists.
-	case bytes.Compare(l.encodeEnd(), end) < 0, newestVersion < formatVersion && !bytes.Equal(l.encodeEnd(), end):
+	case bytes.Compare(l.encodeEnd(), end) < 0, newestVersion < endFileVersion && !bytes.Equal(l.encodeEnd(), end):
 		return fmt.Errorf("%w: the valid records end at offset %d of segment %x, expected offset %d of segment %x",
 			ErrCorrupt, l.length, l.segment, binary.BigEndian.Uint64(end[8:]), binary.BigEndian.Uint64(end))
 	}

@@ -4,11 +4,15 @@
 // Every record is synced, and then its end is synced to a separate file. Only a
 // record after that end can be torn by a power loss. Any other invalid or
 // missing record is reported as ErrCorrupt.
+//
+// Open reads only the segments with entries after the last checkpoint. Earlier
+// entries are kept for peers, and are indexed and checked when they are read.
 package raftlog
 
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -23,7 +27,7 @@ var (
 	ErrCorrupt = errors.New("raft log is corrupt")
 	// ErrUnknownVersion means that a segment was written in a format that this code does not read.
 	ErrUnknownVersion = errors.New("unknown raft log format version")
-	// ErrCompacted means that the requested entries have been removed.
+	// ErrCompacted means that the requested entries have been removed, or that they precede the checkpoint and are damaged.
 	ErrCompacted = errors.New("raft log entries are compacted")
 )
 
@@ -38,7 +42,7 @@ type State struct {
 	Term, Vote, Commit uint64
 }
 
-// Base describes the entry that precedes the first entry of the log.
+// Base describes a committed entry: the one that precedes the first entry of the log, or a checkpoint.
 type Base struct {
 	Index, Term uint64
 	// Data is opaque to this package.
@@ -59,6 +63,9 @@ type Batch struct {
 // while any number call the other methods. After an error from Write or
 // Compact, the Log must be closed.
 type Log struct {
+	// OnDamage, unless nil, receives each failed read of an entry up to the checkpoint. It must be set before the first read.
+	OnDamage func(error)
+
 	fileSystem vfs.FS
 	directory  string
 	// isReadOnly is set by Verify.
@@ -72,12 +79,24 @@ type Log struct {
 	length        int64
 	buffer        []byte
 
+	spanCache spanCache
+
 	// mutex guards the fields below, which describe synced data only. It is
-	// never held during a sync.
+	// never held during a sync or a read of a file.
 	mutex sync.RWMutex
 	state State
-	base  Base
-	// locations[i] describes the entry at index base.Index+1+i.
+	// headSegment is the newest segment with a durable head.
+	headSegment uint64
+	logIndex
+}
+
+// logIndex locates the entries after base. Only those after checkpoint can be replaced or are needed at a start,
+// so only they have a location each.
+type logIndex struct {
+	base, checkpoint Base
+	// spans cover the entries after base and up to checkpoint, in order. The first may start earlier.
+	spans []span
+	// locations[i] describes the entry at index checkpoint.Index+1+i.
 	locations []location
 }
 
@@ -95,103 +114,38 @@ func (l *Log) GetBase() Base {
 	return l.base
 }
 
-// HasEntry reports whether the log has an entry with the given index and term.
+// GetCheckpoint returns the newest checkpoint that Compact has stored, or else the base.
+func (l *Log) GetCheckpoint() Base {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.checkpoint
+}
+
+// HasEntry reports whether the log has an entry with the given index and term after its checkpoint.
 func (l *Log) HasEntry(index, term uint64) bool {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return index > l.base.Index && index <= l.getLastIndex() && l.locations[index-l.base.Index-1].term == term
+	return index > l.checkpoint.Index && index <= l.getLastIndex() && l.locations[index-l.checkpoint.Index-1].term == term
 }
 
 func (l *Log) getLastIndex() uint64 {
-	return l.base.Index + uint64(len(l.locations))
-}
-
-// Read returns the stored entries with an index above after and at most last.
-// It stops after the entry that brings the size of their data to maxBytes.
-func (l *Log) Read(after, last uint64, maxBytes int) ([]*raftpb.Entry, error) {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	if after < l.base.Index {
-		return nil, fmt.Errorf("%w: requested index %d, first index %d", ErrCompacted, after+1, l.base.Index+1)
-	}
-	var entries []*raftpb.Entry
-	for index := after; index < min(last, l.getLastIndex()) && maxBytes > 0; index++ {
-		stored := l.locations[index-l.base.Index]
-		data, err := l.readData(stored)
-		if err != nil {
-			return nil, fmt.Errorf("read raft entry %d: %w", index+1, err)
-		}
-		entries = append(entries, &raftpb.Entry{Index: new(index + 1), Term: new(stored.term), Type: stored.kind.Enum(), Data: data})
-		maxBytes -= CountEntryBytes(len(data))
-	}
-	return entries, nil
-}
-
-// CountEntryBytes returns the size that Read, Skip and FindTail charge for an entry with dataBytes.
-func CountEntryBytes(dataBytes int) int { return dataBytes + frameBytes }
-
-// Skip returns the last entry that Read would for after.Index, last and byteCount, or after if there is none. excessBytes is
-// how far that entry ends beyond byteCount, or 0.
-func (l *Log) Skip(after Base, last uint64, byteCount int) (_ Base, excessBytes int, _ error) {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	if after.Index < l.base.Index {
-		return after, 0, fmt.Errorf("%w: requested index %d, first index %d", ErrCompacted, after.Index+1, l.base.Index+1)
-	}
-	for byteCount > 0 && after.Index < min(last, l.getLastIndex()) {
-		stored := l.locations[after.Index-l.base.Index]
-		after = Base{Index: after.Index + 1, Term: stored.term}
-		byteCount -= CountEntryBytes(stored.length)
-	}
-	return after, max(-byteCount, 0), nil
-}
-
-// FindTail returns the lowest index after which the entries have at most maxBytes.
-func (l *Log) FindTail(maxBytes int64) uint64 {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	for index, stored := range slices.Backward(l.locations) {
-		if maxBytes -= int64(CountEntryBytes(stored.length)); maxBytes < 0 {
-			return l.base.Index + uint64(index) + 1
-		}
-	}
-	return l.base.Index
-}
-
-func (l *Log) readData(stored location) ([]byte, error) {
-	if stored.length == 0 {
-		return nil, nil
-	}
-	file, err := l.fileSystem.Open(l.getPath(stored.segment))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data := make([]byte, stored.length)
-	if _, err := file.ReadAt(data, stored.offset); err != nil {
-		return nil, err
-	}
-	if actual := computeChecksum(data); actual != stored.checksum {
-		return nil, fmt.Errorf("%w: %s at offset %d has checksum %08x, expected %08x",
-			ErrCorrupt, l.getPath(stored.segment), stored.offset, actual, stored.checksum)
-	}
-	return data, nil
+	return l.checkpoint.Index + uint64(len(l.locations))
 }
 
 // Write stores batch and returns when it is durable.
 func (l *Log) Write(batch Batch) error {
 	if batch.Reset != nil {
-		if err := l.startSegment(batch.State, *batch.Reset, nil); err != nil {
+		if err := l.startSegment(batch.State, logIndex{base: *batch.Reset, checkpoint: *batch.Reset}); err != nil {
 			return err
 		}
 	} else if l.length >= segmentBytes {
-		if err := l.startSegment(l.state, l.base, l.locations); err != nil {
+		if err := l.startSegment(l.state, l.logIndex); err != nil {
 			return err
 		}
 	}
 	if len(batch.Entries) > 0 {
-		if first := batch.Entries[0].GetIndex(); first <= l.base.Index || first > l.getLastIndex()+1 {
-			return fmt.Errorf("first entry has index %d, expected %d to %d", first, l.base.Index+1, l.getLastIndex()+1)
+		if first := batch.Entries[0].GetIndex(); first <= l.checkpoint.Index || first > l.getLastIndex()+1 {
+			return fmt.Errorf("first entry has index %d, expected %d to %d", first, l.checkpoint.Index+1, l.getLastIndex()+1)
 		}
 	}
 	l.buffer = appendEntries(append(l.buffer[:0], make([]byte, frameBytes)...), batch.State, batch.Entries)
@@ -209,20 +163,33 @@ func (l *Log) Write(batch Batch) error {
 	defer l.mutex.Unlock()
 	l.state = batch.State
 	if len(record.locations) > 0 {
-		l.locations = append(l.locations[:record.firstIndex-l.base.Index-1], record.locations...)
+		l.locations = append(l.locations[:record.firstIndex-l.checkpoint.Index-1], record.locations...)
 	}
 	return nil
 }
 
-// Compact removes the entries up to base.Index, which must be committed, and
-// deletes the segments that hold no later entry. It also starts a segment, so
-// that a later call can delete the current one. It does nothing unless base is
-// the current base or describes an entry of the log.
-func (l *Log) Compact(base Base) error {
-	if base.Index != l.base.Index && !l.HasEntry(base.Index, base.Term) {
+// Compact stores checkpoint, if it describes an entry after the current one. It removes the entries up to base.Index, and
+// deletes the segments that hold no later entry. Both arguments must be committed. It also starts a segment, so
+// that a later call can delete the current one. It does nothing if base precedes the current base or follows the checkpoint.
+func (l *Log) Compact(base, checkpoint Base) error {
+	if !l.HasEntry(checkpoint.Index, checkpoint.Term) {
+		checkpoint = l.checkpoint
+	}
+	if base.Index < l.base.Index || base.Index > checkpoint.Index {
 		return nil
 	}
-	return l.startSegment(l.state, base, slices.Clone(l.locations[base.Index-l.base.Index:]))
+	count, spans := checkpoint.Index-l.checkpoint.Index, slices.Clone(l.spans)
+	for firstIndex, remaining := l.checkpoint.Index+1, l.locations[:count]; len(remaining) > 0; {
+		length := 1
+		for length < len(remaining) && remaining[length].segment == remaining[0].segment {
+			length++
+		}
+		added := newSpan(firstIndex, remaining[:length])
+		l.spanCache.add(added, slices.Clone(remaining[:length])) // A peer that lags slightly needs it next.
+		spans, firstIndex, remaining = append(spans, added), added.lastIndex+1, remaining[length:]
+	}
+	spans = slices.DeleteFunc(spans, func(s span) bool { return s.lastIndex <= base.Index })
+	return l.startSegment(l.state, logIndex{base: base, checkpoint: checkpoint, spans: spans, locations: slices.Clone(l.locations[count:])})
 }
 
 // Close closes the files.
@@ -260,15 +227,18 @@ func (l *Log) writeRecord(record []byte) error {
 	return nil
 }
 
-// startSegment atomically replaces the state, base and entries by creating the
+// startSegment atomically replaces the state and the index by creating the
 // next segment, then deletes the segments that are no longer needed.
-func (l *Log) startSegment(state State, base Base, locations []location) error {
+func (l *Log) startSegment(state State, index logIndex) error {
 	if err := l.closeSegment(); err != nil {
 		return fmt.Errorf("close raft log segment: %w", err)
 	}
-	head := segmentHead{oldestSegment: l.segment + 1, previousLength: uint64(l.length), state: state, base: base}
-	if len(locations) > 0 {
-		head.oldestSegment = locations[0].segment
+	head := segmentHead{previousLength: uint64(l.length), state: state, base: index.base, checkpoint: index.checkpoint, spans: index.spans, tailSegment: l.segment + 1}
+	if len(index.locations) > 0 {
+		head.tailSegment = index.locations[0].segment
+	}
+	if head.oldestSegment = head.tailSegment; len(index.spans) > 0 {
+		head.oldestSegment = index.spans[0].segment
 	}
 	file, err := l.fileSystem.Create(l.getPath(l.segment+1), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -285,10 +255,10 @@ func (l *Log) startSegment(state State, base Base, locations []location) error {
 		return err
 	}
 	l.mutex.Lock()
-	l.state, l.base, l.locations = state, base, locations
+	l.state, l.headSegment, l.logIndex = state, l.segment, index
 	l.mutex.Unlock()
 	for ; l.oldestSegment < head.oldestSegment; l.oldestSegment++ {
-		if err := l.fileSystem.Remove(l.getPath(l.oldestSegment)); err != nil {
+		if err := l.fileSystem.Remove(l.getPath(l.oldestSegment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("delete raft log segment: %w", err)
 		}
 	}

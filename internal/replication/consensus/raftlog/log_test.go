@@ -24,13 +24,14 @@ const testDirectory = "/log"
 
 // model is the content that a log is expected to have.
 type model struct {
-	state   State
-	base    Base
-	entries []*raftpb.Entry
+	state      State
+	base       Base
+	checkpoint Base
+	entries    []*raftpb.Entry
 }
 
 func (m model) describe() string {
-	description := fmt.Sprintf("%+v base %d/%d %x", m.state, m.base.Index, m.base.Term, m.base.Data)
+	description := fmt.Sprintf("%+v base %+v checkpoint %+v", m.state, m.base, m.checkpoint)
 	for _, entry := range m.entries {
 		description += fmt.Sprintf(" %d/%d:%d:%08x", entry.GetIndex(), entry.GetTerm(), entry.GetType(), computeChecksum(entry.GetData()))
 	}
@@ -55,7 +56,7 @@ func readModel(t testing.TB, log *Log) model {
 	t.Helper()
 	entries, err := log.Read(log.GetBase().Index, math.MaxUint64, math.MaxInt)
 	requireNoError(t, err)
-	return model{state: log.GetState(), base: log.GetBase(), entries: entries}
+	return model{state: log.GetState(), base: log.GetBase(), checkpoint: log.GetCheckpoint(), entries: entries}
 }
 
 // applyRandomOperation appends, overwrites, compacts or resets. It returns the
@@ -66,11 +67,16 @@ func applyRandomOperation(random *rand.Rand, log *Log, m model) (model, error) {
 	case choice == 0:
 		m.state.Commit = last + 5
 		m.base, m.entries = Base{Index: m.state.Commit, Term: m.state.Term, Data: []byte{1, 2}}, nil
+		m.checkpoint = m.base
 		return m, log.Write(Batch{Reset: &m.base, State: m.state})
 	case choice < 4 && m.state.Commit > m.base.Index:
-		count := 1 + random.Uint64N(m.state.Commit-m.base.Index)
-		m.base, m.entries = Base{Index: m.base.Index + count, Term: m.entries[count-1].GetTerm(), Data: []byte{3}}, m.entries[count:]
-		return m, log.Compact(m.base)
+		if index := m.checkpoint.Index + random.Uint64N(m.state.Commit-m.checkpoint.Index+1); index > m.checkpoint.Index {
+			m.checkpoint = Base{Index: index, Term: m.entries[index-m.base.Index-1].GetTerm(), Data: []byte{4}}
+		}
+		if count := random.Uint64N(m.checkpoint.Index - m.base.Index + 1); count > 0 {
+			m.base, m.entries = Base{Index: m.base.Index + count, Term: m.entries[count-1].GetTerm(), Data: []byte{3}}, m.entries[count:]
+		}
+		return m, log.Compact(m.base, m.checkpoint)
 	}
 	first := last + 1 - random.Uint64N(last-m.state.Commit+1)
 	m.state.Term++
@@ -165,7 +171,7 @@ func buildTwoSegments(t testing.TB) (files *vfs.MemFS, log *Log) {
 
 // verifyReadOnly calls Verify on a view of files in which every write fails.
 func verifyReadOnly(files vfs.FS) error {
-	return Verify(errorfs.Wrap(files, errorfs.ErrInjected.If(errorfs.Writes)), testDirectory)
+	return VerifyAll(errorfs.Wrap(files, errorfs.ErrInjected.If(errorfs.Writes)), testDirectory)
 }
 
 func requireCorruption(t *testing.T, files vfs.FS, description string) {
@@ -259,8 +265,10 @@ func writeSegment(t testing.TB, bodies ...[]byte) *vfs.MemFS {
 
 // encodeTestBodies returns a head of the given version and a record with one entry.
 func encodeTestBodies(version byte) (head, entries []byte) {
-	head = appendHead(nil, segmentHead{oldestSegment: 1})
-	head[0] = version
+	head = appendHead(nil, segmentHead{oldestSegment: 1, tailSegment: 1})
+	if head[0] = version; version < checkpointVersion {
+		head = appendBase(appendState([]byte{version, 1, 0}, State{}), Base{})
+	}
 	return head, appendEntries(nil, State{Commit: 1}, []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("a")}})
 }
 
@@ -293,7 +301,7 @@ func TestReadChecksData(t *testing.T) {
 
 func TestCompactDeletesSegments(t *testing.T) {
 	files, log := buildTwoSegments(t)
-	requireNoError(t, log.Compact(Base{Index: 4, Term: 1}))
+	requireNoError(t, log.Compact(Base{Index: 4, Term: 1}, Base{Index: 4, Term: 1}))
 	segments, err := log.listSegments()
 	requireNoError(t, err)
 	if len(segments) != 1 || bytes.Contains(readFile(t, files, log.getPath(segments[0])), []byte("payload")) {
@@ -323,9 +331,11 @@ func TestLargeLogSpansSegments(t *testing.T) {
 func FuzzParseSegment(f *testing.F) {
 	head, entries := encodeTestBodies(1)
 	f.Add(head, entries)
+	head, entries = encodeTestBodies(formatVersion)
+	f.Add(head, entries)
 	f.Fuzz(func(t *testing.T, head, entries []byte) {
 		files := writeSegment(t, head, entries)
-		if log, err := Open(files, testDirectory); err == nil {
+		if log, err := Open(files, testDirectory); err == nil && VerifyAll(files, testDirectory) == nil {
 			if first, second := readModel(t, log), readModel(t, openLog(t, files)); first.describe() != second.describe() {
 				t.Fatalf("reopened log is %s, expected %s", second.describe(), first.describe())
 			}
@@ -358,7 +368,7 @@ func (f failedSyncFS) Open(path string, options ...vfs.OpenOption) (vfs.File, er
 func TestRecordOfAFailedSyncIsWrittenAgain(t *testing.T) {
 	for name, writeRecord := range map[string]func(*Log){
 		"entries": func(log *Log) { appendEntry(t, log, 5, "payload") },
-		"head":    func(log *Log) { requireNoError(t, log.Compact(Base{Index: 1, Term: 1})) },
+		"head":    func(log *Log) { requireNoError(t, log.Compact(Base{Index: 1, Term: 1}, Base{Index: 1, Term: 1})) },
 	} {
 		cache, log := buildTwoSegments(t)
 		disk := cache.CrashClone(vfs.CrashCloneCfg{})
@@ -395,7 +405,7 @@ func requireFailedRewrite(t *testing.T, disk, cache vfs.FS, path string) {
 func TestCompactedSegmentsOutlastAHeadThatIsNotDurable(t *testing.T) {
 	cache, log := buildTwoSegments(t)
 	disk, expected := cache.CrashClone(vfs.CrashCloneCfg{}), readModel(t, log).describe()
-	requireNoError(t, log.Compact(Base{Index: log.getLastIndex(), Term: 1}))
+	requireNoError(t, log.Compact(Base{Index: 4, Term: 1}, Base{Index: 4, Term: 1}))
 	path := log.getPath(log.segment)
 	writeFile(t, disk, path, nil)
 	requireFailedRewrite(t, disk, cache, path)
@@ -451,24 +461,4 @@ func TestPagesAtByteOffsetsCoverTheLog(t *testing.T) {
 			t.Errorf("the tail of %d bytes follows index %d, expected %d", maxBytes, actual, expected)
 		}
 	}
-}
-
-// BenchmarkOpen opens a log of 512 MiB, as each start of a replica does.
-func BenchmarkOpen(b *testing.B) {
-	const entryBytes, entryCount = 512 << 10, 1024
-	directory := b.TempDir()
-	log, err := Open(vfs.Default, directory)
-	for index := uint64(1); index <= entryCount && err == nil; index++ {
-		err = log.Write(Batch{Entries: []*raftpb.Entry{{Index: new(index), Term: new(uint64(1)), Data: make([]byte, entryBytes)}}})
-	}
-	b.SetBytes(entryBytes * entryCount)
-	for err == nil && b.Loop() {
-		if err = log.Close(); err == nil {
-			log, err = Open(vfs.Default, directory)
-		}
-	}
-	if err != nil {
-		b.Fatal(err)
-	}
-	log.Close()
 }

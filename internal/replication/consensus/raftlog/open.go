@@ -32,7 +32,7 @@ func Open(fileSystem vfs.FS, directory string) (*Log, error) {
 		return nil, errors.Join(fmt.Errorf("open raft log %s: %w", directory, err), log.Close())
 	}
 	// A new segment leaves a torn record behind without truncating a file.
-	if err := log.startSegment(log.state, log.base, log.locations); err != nil {
+	if err := log.startSegment(log.state, log.logIndex); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
 	return log, nil
@@ -42,6 +42,16 @@ func Open(fileSystem vfs.FS, directory string) (*Log, error) {
 func Verify(fileSystem vfs.FS, directory string) error {
 	log := &Log{fileSystem: fileSystem, directory: directory, isReadOnly: true}
 	return errors.Join(log.loadSegments(), log.Close())
+}
+
+// VerifyAll is Verify, and also checks the entries up to the checkpoint, which Open does not read.
+func VerifyAll(fileSystem vfs.FS, directory string) error {
+	log := &Log{fileSystem: fileSystem, directory: directory, isReadOnly: true}
+	err := log.loadSegments()
+	for index := 0; index < len(log.spans) && err == nil; index++ {
+		_, err = log.loadSpan(log.spans[index])
+	}
+	return errors.Join(err, log.Close())
 }
 
 // IsFileName reports whether name is that of a file that a Log creates.
@@ -66,7 +76,7 @@ func (l *Log) listSegments() ([]uint64, error) {
 	return segments, nil
 }
 
-// loadSegments reads the segments from the newest to the oldest, because each
+// loadSegments reads the segments with entries after the checkpoint, from the newest to the oldest, because each
 // head gives the valid length of its predecessor.
 func (l *Log) loadSegments() error {
 	segments, err := l.listSegments()
@@ -98,13 +108,13 @@ func (l *Log) loadSegments() error {
 	if err := l.openEndFile(newest.head.version); err != nil {
 		return err
 	}
-	l.state, l.base = newest.head.state, newest.head.base
+	l.state, l.logIndex = newest.head.state, logIndex{base: newest.head.base, checkpoint: newest.head.checkpoint, spans: newest.head.spans}
 	if len(newest.records) > 0 {
 		l.state = newest.records[len(newest.records)-1].state
 	}
 
 	records, successor := [][]entriesRecord{newest.records}, newest.head
-	for segment := l.segment; segment > l.oldestSegment; segment-- {
+	for segment := l.segment; segment > newest.head.tailSegment; segment-- {
 		if !slices.Contains(segments, segment-1) {
 			return fmt.Errorf("%w: %s is missing", ErrCorrupt, l.getPath(segment-1))
 		}
@@ -118,8 +128,11 @@ func (l *Log) loadSegments() error {
 		records, successor = append(records, content.records), content.head
 	}
 	slices.Reverse(records)
-	if err := l.indexRecords(slices.Concat(records...)); err != nil {
-		return err
+	for _, record := range slices.Concat(records...) {
+		l.locations = record.replay(l.locations, l.checkpoint.Index)
+	}
+	if l.state.Commit > l.getLastIndex() {
+		return fmt.Errorf("%w: commit index %d exceeds last index %d", ErrCorrupt, l.state.Commit, l.getLastIndex())
 	}
 	for _, segment := range segments {
 		if segment < l.oldestSegment && !l.isReadOnly {
@@ -140,28 +153,6 @@ func (l *Log) rewriteLastRecord(record []byte) error {
 	}
 	_, err = file.WriteAt(record, l.length-int64(len(record)))
 	return errors.Join(err, file.Sync(), file.Close())
-}
-
-// indexRecords replays records into l.locations.
-func (l *Log) indexRecords(records []entriesRecord) error {
-	for _, record := range records {
-		if len(record.locations) == 0 {
-			continue
-		}
-		first, locations := record.firstIndex, record.locations
-		if first <= l.base.Index {
-			first, locations = l.base.Index+1, locations[min(l.base.Index-first+1, uint64(len(locations))):]
-		}
-		if first > l.getLastIndex()+1 {
-			// Entries that a later record replaces can start beyond the end.
-			continue
-		}
-		l.locations = append(l.locations[:first-l.base.Index-1], locations...)
-	}
-	if l.state.Commit > l.getLastIndex() {
-		return fmt.Errorf("%w: commit index %d exceeds last index %d", ErrCorrupt, l.state.Commit, l.getLastIndex())
-	}
-	return nil
 }
 
 // segmentContent is the valid prefix of a segment.

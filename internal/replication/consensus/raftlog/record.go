@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,11 +19,13 @@ import (
 // record's offset, so a record is valid at one location only. The first body
 // is a segmentHead, and every later body is a State followed by entries.
 //
-// Version 2 differs from 1 only in that the directory has an end file. Later
+// Version 2 adds the directory's end file, and version 3 the head's checkpoint and spans. Later
 // versions must keep the first frame, and the version as the first byte of its body.
 const (
 	oldestFormatVersion = 1
-	formatVersion       = 2
+	endFileVersion      = 2
+	checkpointVersion   = 3
+	formatVersion       = 3
 	frameBytes          = 12
 )
 
@@ -37,6 +40,10 @@ type segmentHead struct {
 	previousLength uint64
 	state          State
 	base           Base
+	// checkpoint and spans are those of logIndex. No entry after checkpoint is in a segment below tailSegment.
+	checkpoint  Base
+	spans       []span
+	tailSegment uint64
 }
 
 // location describes one entry and where its data is stored.
@@ -119,16 +126,51 @@ func appendHead(destination []byte, head segmentHead) []byte {
 	destination = append(destination, formatVersion)
 	destination = appendUvarints(destination, head.oldestSegment, head.previousLength)
 	destination = appendState(destination, head.state)
-	destination = appendUvarints(destination, head.base.Index, head.base.Term)
-	return codec.AppendPrefixed(destination, head.base.Data)
+	destination = appendBase(appendBase(destination, head.base), head.checkpoint)
+	destination = appendUvarints(destination, head.tailSegment, uint64(len(head.spans)))
+	for _, s := range head.spans {
+		destination = appendUvarints(destination, s.segment, s.lastIndex, s.entryCount, s.byteCount, uint64(s.digest))
+	}
+	return destination
 }
 
-// parseHead decodes a body whose version byte the caller has checked.
+func appendBase(destination []byte, base Base) []byte {
+	return codec.AppendPrefixed(appendUvarints(destination, base.Index, base.Term), base.Data)
+}
+
+func readBase(reader *codec.Reader) Base {
+	base := Base{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()}
+	base.Data = append([]byte(nil), reader.ReadPrefixed("base data", reader.Remaining())...)
+	return base
+}
+
+// parseHead decodes the body of a segment's first record, in any format up to formatVersion.
 func parseHead(body []byte) (segmentHead, error) {
 	reader := codec.NewReader(body[1:])
 	head := segmentHead{version: body[0], oldestSegment: reader.ReadUvarint(), previousLength: reader.ReadUvarint(), state: readState(&reader)}
-	head.base = Base{Index: reader.ReadUvarint(), Term: reader.ReadUvarint()}
-	head.base.Data = append([]byte(nil), reader.ReadPrefixed("base data", len(body))...)
+	head.base = readBase(&reader)
+	if head.version < checkpointVersion {
+		head.checkpoint, head.tailSegment = head.base, head.oldestSegment
+		return head, reader.Finish()
+	}
+	head.checkpoint, head.tailSegment = readBase(&reader), reader.ReadUvarint()
+	head.spans = make([]span, reader.ReadCount("span count", reader.Remaining()))
+	nextIndex := head.checkpoint.Index + 1
+	for index := range head.spans {
+		head.spans[index] = span{
+			segment: reader.ReadUvarint(), lastIndex: reader.ReadUvarint(), entryCount: reader.ReadUvarint(),
+			byteCount: reader.ReadUvarint(), digest: uint32(reader.ReadUvarint()),
+		}
+	}
+	for _, s := range slices.Backward(head.spans) {
+		if s.lastIndex+1 != nextIndex || s.entryCount > s.lastIndex {
+			reader.Failf("a span of %d entries ends at index %d, expected index %d", s.entryCount, s.lastIndex, nextIndex-1)
+		}
+		nextIndex = s.getFirstIndex()
+	}
+	if nextIndex-1 > head.base.Index || head.base.Index > head.checkpoint.Index {
+		reader.Failf("the base has index %d, expected %d to %d", head.base.Index, nextIndex-1, head.checkpoint.Index)
+	}
 	return head, reader.Finish()
 }
 
@@ -150,6 +192,19 @@ type entriesRecord struct {
 	state      State
 	firstIndex uint64
 	locations  []location
+}
+
+// replay applies r to locations, which describe the entries after the index after.
+func (r entriesRecord) replay(locations []location, after uint64) []location {
+	first, added := r.firstIndex, r.locations
+	if first <= after {
+		first, added = after+1, added[min(after-first+1, uint64(len(added))):]
+	}
+	// Entries that a later record replaces can start beyond the end.
+	if len(r.locations) == 0 || first-after-1 > uint64(len(locations)) {
+		return locations
+	}
+	return append(locations[:first-after-1], added...)
 }
 
 // parseEntries indexes a body that is stored at bodyOffset of a segment.

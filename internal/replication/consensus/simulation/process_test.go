@@ -377,7 +377,8 @@ func (p *process) writeCheckpoint() {
 	}
 	p.machine.disk.checkpoint = p.certifiedState
 	if base, isDue := p.retention.AddCheckpoint(p.certifiedState.position, p.log.GetBase()); isDue {
-		p.cluster.check(p.log.Compact(base))
+		position := p.certifiedState.position
+		p.cluster.check(p.log.Compact(base, raftlog.Base{Index: position.Index, Term: position.Term, Data: position.Encode()}))
 	}
 }
 
