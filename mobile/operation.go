@@ -21,7 +21,7 @@ type operation struct {
 }
 
 var documentOperations = map[string]func(collection string, document any) proofjoin.Operation{
-	"put": proofjoin.Put, "update": proofjoin.Update, "upsert": proofjoin.Upsert,
+	"put": proofjoin.Put, "update": proofjoin.Update, "upsert": proofjoin.Upsert, "increment": proofjoin.Increment,
 	"delete": proofjoin.Delete, "takedown": proofjoin.Takedown, "check": proofjoin.Check,
 }
 

@@ -47,6 +47,9 @@ public struct WriteOperation: Encodable {
   /// `update` that also creates.
   public static func upsert(_ collection: String, _ fields: Members) -> Self { Self("upsert", collection, fields) }
 
+  /// `upsert` that adds each int of `addends` to the stored one, or to 0.
+  public static func increment(_ collection: String, _ addends: Members) -> Self { Self("increment", collection, addends) }
+
   public static func delete(_ collection: String, _ key: Members) -> Self { Self("delete", collection, key) }
 
   public static func takedown(_ collection: String, _ key: Members) -> Self { Self("takedown", collection, key) }

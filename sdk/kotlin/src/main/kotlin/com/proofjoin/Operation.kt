@@ -35,6 +35,9 @@ class Operation private constructor(internal val encoded: JsonObject) {
         /** [update] that also creates. */
         fun upsert(collection: String, fields: JsonObject): Operation = onDocument("upsert", collection, fields)
 
+        /** [upsert] that adds each int of [addends] to the stored one, or to 0. */
+        fun increment(collection: String, addends: JsonObject): Operation = onDocument("increment", collection, addends)
+
         fun delete(collection: String, key: JsonObject): Operation = onDocument("delete", collection, key)
 
         fun takedown(collection: String, key: JsonObject): Operation = onDocument("takedown", collection, key)
