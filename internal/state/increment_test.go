@@ -1,9 +1,13 @@
 package state_test
 
 import (
+	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
@@ -74,4 +78,47 @@ func TestEarlierRulesIgnoreAnIncrement(t *testing.T) {
 	f.rules = state.RulesVersion3
 	f.expectStatus(write.Applied, "ann", f.newPut("items", fields{"id": "a", "owner": "ann", "stock": 7}))
 	f.expectStatus(write.Pending, "ann", f.newIncrement(fields{"id": "a", "stock": 1}))
+}
+
+// Unlike a put, an increment shows a second execution. The blocks repeat writes, as retries and hedges do, and defer many.
+func TestIncrementAppliesOnceThroughRepeatsAndDeferrals(t *testing.T) {
+	t.Parallel()
+	const writeCount, itemCount, maxBlockCount = 30, 3, 20
+	for seed := range 2 {
+		random, options := rand.New(rand.NewPCG(uint64(seed), 9)), state.Options{MaxBlockWork: []int{0, 40}[seed%2], SharedAllowance: 1}
+		newGenesis := func() *fixture {
+			f := newStockFixture(t)
+			f.restartMachine(options)
+			for item := range itemCount {
+				f.expectStatus(write.Applied, "ann", f.newPut("items", fields{"id": fmt.Sprint(item), "owner": "ann", "stock": 0}))
+			}
+			return f
+		}
+		f := newGenesis()
+		var writes []*write.Signed
+		for index := range writeCount {
+			writes = append(writes, f.signWrite("ann", f.newIncrement(fields{"id": fmt.Sprint(index % itemCount), "stock": 1})))
+		}
+		var blocks []recordedBlock
+		f.meterAtRandom(seed, &blocks)
+		isPending := func(signed *write.Signed) bool { return f.readResult(signed).Status == write.Pending }
+		for len(blocks) < maxBlockCount {
+			if len(blocks) == maxBlockCount/2 {
+				f.getAllowance = func(*write.Signed) work.Units { return work.MaxAllowance }
+			}
+			block := slices.Concat(writes, writes)
+			random.Shuffle(len(block), func(i, j int) { block[i], block[j] = block[j], block[i] })
+			if f.executeBlock(block...); !slices.ContainsFunc(writes, isPending) {
+				break
+			}
+		}
+		f.executeBlock(writes...)
+		for item := range itemCount {
+			if stock := f.readFields("items", fmt.Sprint(item))["stock"]; stock != int64(writeCount/itemCount) {
+				t.Errorf("seed %d: the stock of item %d is %v, expected %d", seed, item, stock, writeCount/itemCount)
+			}
+		}
+		f.checkRoot()
+		checkReplays(t, blocks, options, newGenesis)
+	}
 }
