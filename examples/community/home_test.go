@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -18,6 +19,9 @@ const (
 	// maxPollBytes is a quarter of the proof of a poll of "few" without activity sets.
 	maxPollBytes    = 30_000
 	activitySetSpan = (1 << 20) * time.Microsecond
+	// These are the index by_owner of posts in the text of FetchSchema.
+	indexWithSets    = `{"name":"by_owner","fields":["owner","created_at"],"activity_sets":true}`
+	indexWithoutSets = `{"name":"by_owner","fields":["owner","created_at"]}`
 )
 
 // timeline writes posts whose ids grow with their time.
@@ -57,6 +61,49 @@ func (l *timeline) readHome(session *pj.Session, viewer, cursor string) (result 
 	return result, ids
 }
 
+// replaceInSchema replaces the first occurrence of oldText in the cluster's schema, and waits for the tasks of that change.
+func (l *timeline) replaceInSchema(oldText, newText string) {
+	l.Helper()
+	schemaJSON, err := l.Session.FetchSchema(l.Context())
+	if err != nil || !bytes.Contains(schemaJSON, []byte(oldText)) {
+		l.Fatalf("the schema is %s with the error %v, expected it to contain %s", schemaJSON, err, oldText)
+	}
+	l.writeAll([]pj.Operation{pj.SetSchema(bytes.Replace(schemaJSON, []byte(oldText), []byte(newText), 1))})
+	if err := l.Session.WaitForSchemaChange(l.Context()); err != nil {
+		l.Fatal(err)
+	}
+}
+
+// checkPolls polls the timeline of "few" while others post, and then after a post of a followed author.
+// isWithinLimit compares each empty poll with the same one of a client that has no earlier proof.
+func (l *timeline) checkPolls(t *testing.T, isWithinLimit func(poll, whole *pj.Result) bool) {
+	uncached, err := pj.Open(l.ManifestPath, pj.Options{ProofCacheBytes: -1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer uncached.Close()
+	first, _ := l.readHome(l.Session, "few", "")
+	for _, otherPostCount := range []int{0, 50, 200} {
+		var operations []pj.Operation
+		for range otherPostCount {
+			put, _ := l.newPost(getAuthor(followStride*l.postCount+1+l.postCount%(followStride-1)), nil)
+			operations = append(operations, put)
+		}
+		l.writeAll(operations)
+		poll, ids := l.readHome(l.Session, "few", first.PreviousCursor())
+		whole, _ := l.readHome(uncached.NewSession(), "few", first.PreviousCursor())
+		t.Logf("after %d posts: the request has %d bytes, the response %d, and a whole proof %d", otherPostCount, poll.RequestBytes, poll.ResponseBytes, whole.ResponseBytes)
+		if len(ids) > 0 || !isWithinLimit(poll, whole) {
+			t.Errorf("after %d posts, the poll has the rows %v; expected none, and sizes within the limit", otherPostCount, ids)
+		}
+	}
+	put, id := l.newPost(getAuthor(followStride), nil)
+	l.writeAll([]pj.Operation{put})
+	if _, ids := l.readHome(l.Session, "few", first.PreviousCursor()); !slices.Equal(ids, []string{id}) {
+		t.Errorf("the poll has the rows %v, expected %s", ids, id)
+	}
+}
+
 func TestHomeTimelineOnRunningCluster(t *testing.T) {
 	l := &timeline{T: t, Cluster: proofjointest.Start(t, proofjointest.Options{Schema: readFile(t, "schema.json")})}
 	var operations []pj.Operation
@@ -89,35 +136,21 @@ func TestHomeTimelineOnRunningCluster(t *testing.T) {
 		}
 	})
 
-	t.Run("empty polls of 500 follows while others post", func(t *testing.T) {
-		uncached, err := pj.Open(l.ManifestPath, pj.Options{ProofCacheBytes: -1})
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer uncached.Close()
+	t.Run("empty polls of 500 follows while others post, without activity sets", func(t *testing.T) {
+		l.replaceInSchema(indexWithSets, indexWithoutSets)
+		l.checkPolls(t, func(poll, whole *pj.Result) bool {
+			return 2*(poll.RequestBytes+poll.ResponseBytes) <= whole.ResponseBytes
+		})
+	})
+
+	t.Run("the same polls after a backfill of the sets", func(t *testing.T) {
+		l.replaceInSchema(indexWithoutSets, indexWithSets)
 		// All authors posted within a few seconds, so the polls start in a later activity set, as they would in an app.
 		time.Sleep(activitySetSpan)
 		newest, _ := l.newPost(getAuthor(0), nil)
 		l.writeAll([]pj.Operation{newest})
-		first, _ := l.readHome(l.Session, "few", "")
-		for _, otherPostCount := range []int{0, 50, 200} {
-			operations = nil
-			for range otherPostCount {
-				put, _ := l.newPost(getAuthor(followStride*l.postCount+1+l.postCount%(followStride-1)), nil)
-				operations = append(operations, put)
-			}
-			l.writeAll(operations)
-			poll, ids := l.readHome(l.Session, "few", first.PreviousCursor())
-			whole, _ := l.readHome(uncached.NewSession(), "few", first.PreviousCursor())
-			t.Logf("after %d posts: the request has %d bytes, the response %d, and a whole proof %d", otherPostCount, poll.RequestBytes, poll.ResponseBytes, whole.ResponseBytes)
-			if len(ids) > 0 || 2*poll.ResponseBytes > whole.ResponseBytes || max(poll.RequestBytes+poll.ResponseBytes, whole.ResponseBytes) > maxPollBytes {
-				t.Errorf("after %d posts, the poll has the rows %v; expected none, in half the bytes of a whole proof, and each in at most %d bytes", otherPostCount, ids, maxPollBytes)
-			}
-		}
-		put, id := l.newPost(getAuthor(followStride), nil)
-		l.writeAll([]pj.Operation{put})
-		if _, ids := l.readHome(l.Session, "few", first.PreviousCursor()); !slices.Equal(ids, []string{id}) {
-			t.Errorf("the poll has the rows %v, expected %s", ids, id)
-		}
+		l.checkPolls(t, func(poll, whole *pj.Result) bool {
+			return 2*poll.ResponseBytes <= whole.ResponseBytes && max(poll.RequestBytes+poll.ResponseBytes, whole.ResponseBytes) <= maxPollBytes
+		})
 	})
 }
