@@ -16,4 +16,6 @@ An author could rewrite a liked post, and choose the day under which it ranks. A
 | The day as a derived index column, or as a stored field | An optional field that each write overwrites | A column would need the public schema, both planners and the cursors to know it. Installed SDKs can read, query and omit a field |
 | A backfill of that field | None | It would change documents without a writer, and could violate a unique index on the owner and the day. An empty `update` sets it |
 
+An independent review ran 11,400 increments, through sessions and outboxes, on four replicas with 30 kills and pauses. The totals were exact. It found that [a unique index could hide later duplicates](bugs/unique-check-ignored-a-missing-period.md) of a period field.
+
 With `increment`, 20 writers of one session applied 100 of 100 writes in `TestConcurrentIncrementsOfOneSessionAllApply`.

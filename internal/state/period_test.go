@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,4 +97,34 @@ func TestEarlierRulesRejectAPeriodField(t *testing.T) {
 	f := newPeriodFixture(t, "")
 	f.rules = state.RulesVersion3
 	f.expectStatus(write.InvalidSchema, "admin", f.newSetSchemaText(fmt.Sprintf(periodSchemaFormat, "", dayField)))
+}
+
+// A document that predates a period field gains it by any write or import. So a check that ignored it would let an index become
+// unique under which that document can be neither edited nor imported from an export.
+func TestUniquenessCheckFailsWhileADocumentLacksItsPeriodField(t *testing.T) {
+	t.Parallel()
+	f := newPeriodFixture(t, "")
+	declareUniqueIndex := func() []string {
+		t.Helper()
+		const index = `], "indexes": [{"name": "daily", "fields": ["owner", "day"], "sparse": true, "unique": true}`
+		f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(periodSchemaFormat, "", dayField+index)))
+		f.finishJobs()
+		return f.loadCatalog().DescribeViolations()
+	}
+	for _, id := range []string{"a", "b"} {
+		f.expectStatus(write.Applied, "ann", f.newPut("posts", fields{"id": id, "owner": "ann"}))
+	}
+	if violations := declareUniqueIndex(); len(violations) != 1 || !strings.Contains(violations[0], `lacks the period field "day"`) {
+		t.Errorf("the violations are %q, expected one that names the field", violations)
+	}
+	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "a"}), f.newUpdate("posts", fields{"id": "b"}))
+	if violations := declareUniqueIndex(); len(violations) != 1 || !strings.Contains(violations[0], "have the same values") {
+		t.Errorf("after the updates, the violations are %q, expected the duplicate", violations)
+	}
+	f.expectStatus(write.Applied, "ann", newKeyOperation(write.Delete, "posts", "b"))
+	if violations := declareUniqueIndex(); len(violations) > 0 {
+		t.Errorf("after the deletion, the violations are %q, expected none", violations)
+	}
+	f.expectStatus(write.UniqueViolation, "ann", f.newPut("posts", fields{"id": "c", "owner": "ann"}))
+	f.checkRoot()
 }

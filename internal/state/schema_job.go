@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -139,11 +141,26 @@ func (e *execution) executeTask(task catalog.Task, documents []*document) {
 	}
 }
 
-// checkUniqueness records the first of documents whose values another document has too.
+// findMissingPeriodField returns a period field of index that one of documents lacks, or nil.
+func findMissingPeriodField(index *schema.Index, documents []*document) *schema.Field {
+	for _, column := range index.Columns {
+		if column.Field.Period != 0 && slices.ContainsFunc(documents, func(d *document) bool { return column.Field.ReadBodyValue(d.current.body) == nil }) {
+			return column.Field
+		}
+	}
+	return nil
+}
+
+// checkUniqueness records the first of documents whose values another document has too. It also fails for a document that
+// predates a period field, whose next write or import could give it the values of another.
 func (e *execution) checkUniqueness(task catalog.Task, documents []*document) {
 	c := e.collectionsByName[task.Collection]
 	index, err := c.FindIndex(task.Name)
 	if e.recordError(err); e.err != nil {
+		return
+	}
+	if field := findMissingPeriodField(index, documents); field != nil {
+		e.advanceCatalog(e.nextCatalog.RecordMissingField(task, field.Name))
 		return
 	}
 	var ranges []trie.Range

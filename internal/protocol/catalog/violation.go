@@ -18,24 +18,37 @@ type Violation struct {
 	PrimaryKeys [2][]byte `json:"primary_keys"`
 }
 
-// FailedCheck is an index whose check found duplicates or was canceled. It has no primary keys, so there can be one for
+// FailedCheck is an index whose check failed or was canceled. It has no primary keys, so there can be one for
 // each index. It is apart from Violations because released clients fail every wait while that list has an element.
 type FailedCheck struct {
 	Collection string `json:"collection"`
 	Index      string `json:"index"`
 	// RevisionHeight is that of the last revision in which the check was unfinished.
 	RevisionHeight uint64 `json:"revision_height"`
+	// MissingField, unless empty, is a period field of the index that a document lacked.
+	MissingField string `json:"missing_field,omitempty"`
+}
+
+func (c *Catalog) newFailedCheck(collection, index string) FailedCheck {
+	return FailedCheck{Collection: collection, Index: index, RevisionHeight: c.RevisionHeight}
+}
+
+func (f FailedCheck) describeCause() string {
+	if f.MissingField != "" {
+		return fmt.Sprintf("found that a document lacks the period field %q, which an update sets", f.MissingField)
+	}
+	return "found duplicates or was canceled"
 }
 
 // listRetainedFailures returns the FailedChecks after a change to proposed, which ends the unfinished checks that it does not repeat.
 func (c *Catalog) listRetainedFailures(proposed *schema.Schema) []FailedCheck {
 	failures := slices.Clone(c.FailedChecks)
 	for _, violation := range c.Violations {
-		failures = append(failures, FailedCheck{violation.Collection, violation.Index, c.RevisionHeight})
+		failures = append(failures, c.newFailedCheck(violation.Collection, violation.Index))
 	}
 	for _, task := range c.ListTasks() {
 		if task.Kind == CheckUnique {
-			failures = append(failures, FailedCheck{task.Collection, task.Name, c.RevisionHeight})
+			failures = append(failures, c.newFailedCheck(task.Collection, task.Name))
 		}
 	}
 	return slices.DeleteFunc(failures, func(failure FailedCheck) bool { return !hasNonUniqueIndex(proposed, failure.Collection, failure.Index) })
@@ -54,21 +67,35 @@ func hasNonUniqueIndex(s *schema.Schema, collectionName, indexName string) bool 
 func (v Violation) AreKeysErased() bool { return bytes.Equal(v.PrimaryKeys[0], v.PrimaryKeys[1]) }
 
 // RecordViolation returns the catalog in which the index of a running CheckUnique is declared as not unique.
-func (c *Catalog) RecordViolation(violation Violation) (_ *Catalog, err error) {
-	next, definition := c.clone(), c.Declared.CopyDefinition()
-	indexes := findDefinition(&definition, violation.Collection).Indexes
-	indexes[slices.IndexFunc(indexes, func(index schema.IndexDefinition) bool { return index.Name == violation.Index })].Unique = false
-	if next.Declared, err = schema.Compile(definition); err != nil {
-		return nil, err
-	}
+func (c *Catalog) RecordViolation(violation Violation) (*Catalog, error) {
+	next := c.clone()
 	if len(next.Violations) < maxViolationCount {
 		next.Violations = append(next.Violations, violation)
 	} else if c.RevisionHeight > 0 { // Earlier rules, which record no revision, omit it.
-		next.FailedChecks = append(next.FailedChecks, FailedCheck{violation.Collection, violation.Index, c.RevisionHeight})
+		next.FailedChecks = append(next.FailedChecks, c.newFailedCheck(violation.Collection, violation.Index))
 	}
-	failed := Task{Kind: CheckUnique, Collection: violation.Collection, Name: violation.Index}
-	next.Running = slices.DeleteFunc(next.Running, func(task Task) bool { return task == failed })
-	return next, next.continueFrom(c)
+	return next, next.failCheck(c, violation.Collection, violation.Index)
+}
+
+// RecordMissingField is RecordViolation for a document that lacks a period field of the index of check.
+func (c *Catalog) RecordMissingField(check Task, field string) (*Catalog, error) {
+	next, failure := c.clone(), c.newFailedCheck(check.Collection, check.Name)
+	failure.MissingField = field
+	next.FailedChecks = append(next.FailedChecks, failure)
+	return next, next.failCheck(c, check.Collection, check.Name)
+}
+
+// failCheck completes c, a clone of previous, without the running CheckUnique of an index, which it declares as not unique.
+func (c *Catalog) failCheck(previous *Catalog, collectionName, indexName string) (err error) {
+	definition := c.Declared.CopyDefinition()
+	indexes := findDefinition(&definition, collectionName).Indexes
+	indexes[slices.IndexFunc(indexes, func(index schema.IndexDefinition) bool { return index.Name == indexName })].Unique = false
+	if c.Declared, err = schema.Compile(definition); err != nil {
+		return err
+	}
+	failed := Task{Kind: CheckUnique, Collection: collectionName, Name: indexName}
+	c.Running = slices.DeleteFunc(c.Running, func(task Task) bool { return task == failed })
+	return c.continueFrom(previous)
 }
 
 // EraseViolationKeys returns the catalog in which both keys of c.Violations[index] have only zero values. The violation
@@ -107,8 +134,8 @@ func (c *Catalog) DescribeViolationsFrom(minHeight uint64) (descriptions []strin
 	}
 	for _, failure := range c.FailedChecks {
 		if failure.RevisionHeight >= minHeight {
-			descriptions = append(descriptions, fmt.Sprintf("index %s/%s is not unique: its check found duplicates or was canceled, in the revision of height %d",
-				failure.Collection, failure.Index, failure.RevisionHeight))
+			descriptions = append(descriptions, fmt.Sprintf("index %s/%s is not unique: its check %s, in the revision of height %d",
+				failure.Collection, failure.Index, failure.describeCause(), failure.RevisionHeight))
 		}
 	}
 	return descriptions

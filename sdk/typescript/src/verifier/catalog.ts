@@ -36,6 +36,8 @@ interface FailedCheck {
   collection: string;
   index: string;
   revision_height: number;
+  /** A period field of the index that a document lacked. */
+  missing_field?: string;
 }
 
 /** The verified state of the last schema change. */
@@ -101,8 +103,12 @@ export function compileDeclared({ declaredJson }: Catalog): Schema {
 
 /** Describes each index that did not become unique in the last revision, or in one whose height is at least `minHeight`. */
 export function describeViolations({ violations, failedChecks, revisionHeight }: Catalog, minHeight = revisionHeight): string[] {
-  const describeFailure = ({ collection, index, revision_height }: FailedCheck): string =>
-    `index ${collection}/${index} is not unique: its check found duplicates or was canceled, in the revision of height ${revision_height}`;
+  const describeFailure = ({ collection, index, revision_height, missing_field }: FailedCheck): string => {
+    const cause = missing_field
+      ? `found that a document lacks the period field "${missing_field}", which an update sets`
+      : "found duplicates or was canceled";
+    return `index ${collection}/${index} is not unique: its check ${cause}, in the revision of height ${revision_height}`;
+  };
   return [...violations, ...failedChecks.filter(({ revision_height }) => revision_height >= minHeight).map(describeFailure)];
 }
 
