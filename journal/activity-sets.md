@@ -76,6 +76,31 @@ of which about 3.5 name the earlier proof. Only those are avoidable: a client ca
 I expected little gain at 3,100 posts/s, from the earlier model. That model had 30 million users. The sets of a page depend on the share of all posts that the viewer follows, and not on the rate, so among
 30 million users most lists of 500 will be as the uniform rows here, or take the merge. That was not measured.
 
+## Small indexes
+
+The budget assumes a tree in which each follow has its own path. An independent review measured lists for which that is false: 500 follows, whose posts are all older than 8,000 sets of one post each. The page has 10 rows.
+
+| Authors who still post | Follows who ever posted | Merge, KB | With sets |
+|--:|--:|--:|--:|
+| 5,000 | 500 | 77 | 90 |
+| 1,000 | 500 | 48 | 89 |
+| 100 | 500 | 31 | 89 |
+| 100 | 0 | 7.5 | 88 |
+| 1 | 0 | 0.24 | 88 |
+
+So one author who posts steadily can raise a quiet list's proof up to the budget, which is still less than its merge among a million users. Beyond about 9,400 such sets the server merges. Two remedies were considered, and neither was built.
+A budget by the distinct neighbors of the streams helps only the last two rows, and reads cold leaves that the sets spare. Proving both ways and sending the shorter is exact, and adds a merge to each long walk.
+
+## Independent checks
+
+None found a wrong answer or a divergence.
+
+| Check | Extent |
+|---|---|
+| Four replicas with kills and pauses, under posts, imports at the edges of buckets, changes of owner, deletions, takedowns, account deletions, and schema changes that add, remove and rebuild the sets. Each page was compared with the merge at its height | Two runs of 100 s: 25,000 pages, 30 faults, and `check` of each replica |
+| 2.4 million posts of 1.2 million authors with one timestamp | A timeline, a deletion, an account deletion and `check` work; the first three in under 0.7 s each |
+| 2.4 million posts with random ids and 100 distinct timestamps | An import of 20,000 more took 2.1 s, and 1.0 s without sets. The backfill did 21,000 documents/s, because each step rewrites every set |
+
 ## The cost of a write
 
 `BenchmarkExecute/mix` with the mix of `home-timeline.json`, of which a fifth are posts, at scale 0.03. Each pair ran at the same time.
