@@ -35,15 +35,18 @@ A fifth of all samples are at prefetch instructions, copies and the first loads 
 | Change | Gain |
 |---|---|
 | A checkpoint finds an unchanged node in a hash table, in place of a linear search, and an unchanged stub by its hash alone, which is in its first cache line | `BenchmarkCheckpoint` with 1 in 50 of a million stubs: 143 and 117 ms before, 80 and 73 after. **None in a replica**, whose schedule follows a checkpoint's duration, and so made more of them |
-| A checkpoint after six times its duration in work, not four. The replay is then about as long as before | With eight times, checkpoints took 1.21 s against 1.64, of 27.8. That left [no margin](#restart) for a restart |
+| A checkpoint after six times its duration in work, not four. The replay is then about as long as before | With eight times, checkpoints took 1.21 s against 1.64, of 27.8. That left [no margin](#restart) for a restart, and six gains less |
 | [Loading one path](path-loads.md) | 2% |
 | A lookup reads a pruned leaf at once, and starts any other search at its stub, not at the root again | The commit's prefetch took 0.95 s against 1.21, of 27.8 |
 | The hash scheduler of a load belongs to its decoder, which is warm | Paths took 1.70 s against 1.95 in the same pair. That repaired a loss of the first version of paths |
 | A goroutine that will prove or load grows its stack once, while that is empty | Growing stacks took 0.35 s against 0.96, of 42.1 |
 | The evictor prefetches the stubs and leaves that it retires | That step took 0.40 s against 0.73, in the same pair |
 | Each tree keeps its commit's buffers, and the evictor its list. A pool lost them to each collection | 4.8 GB allocated against 5.6, in the same pair, although that build made more checkpoints |
-| After a join of free blocks that frees no chunk, a heap above its limit waits longer for the next | Not confirmed. Such joins took 1.2 s of 73 under overload, and no pair reached that state |
+| After a join of free blocks that frees no chunk, a heap above its limit waits longer for the next | No pair reached that state. In two single runs under overload, joins took 1.3 s of 73 before and 0.2 of 72 after, and with the reused buffers the collector's marking 2.3 and 1.1 |
 | A multilinear hash for the checkpoint's fingerprints | Not measured. `maphash` had taken a seventh of a checkpoint |
+
+The sum was not confirmed at the full load. The baseline command, cut to 67 s, gave 408 feeds per CPU second at 16,200 writes/s with b63de2c, and 416 at 15,400 with 5ff8e3c, while the machine's load average was over 100.
+Both took 6 cores. 8fc98aa gave 453 at only 9,500 writes/s, so under overload that figure rewards a replica for refusing writes.
 
 ## What was not worth it
 
@@ -60,13 +63,11 @@ So half the CPU time needs fewer operations, not faster ones: fewer loads, or fe
 
 ## Restart
 
-One replica with 40 million documents was offered 12,000 writes/s and 2,500 feeds/s, and was killed every 14 s and started at once. That build made a checkpoint after eight times its duration.
+One replica with 40 million documents was offered 12,000 writes/s and 2,500 feeds/s, and was killed every 14 s and started at once.
 
-| From `kill -9` until `/ready` | Of which opening the index | The replay, beside a sole voter's wait of 2 s |
-|--:|--:|--:|
-| 3.3 s | 0.7 s | 2.3 s |
-| 3.3 s | 0.9 s | 2.2 s |
-| 5.2 s | 1.1 s | 3.9 s |
-| **9.3 s** | **6.0 s** | 2.8 s |
+| Work between checkpoints, in their durations | From `kill -9` until `/ready`, s | Of which opening the index | The replay, beside a sole voter's wait of 2 s |
+|--:|--:|--:|--:|
+| 8 | 3.3; 3.3; 5.2; **9.3** | 0.7; 0.9; 1.1; **6.0** | 2.3; 2.2; 3.9; 2.8 |
+| **6** | 3.0; 3.3; 3.8; 3.1 | 0.7; 1.0; 0.8; 0.9 | 2.0; 2.0; 2.7; 2.0 |
 
-The slow opening was not traced; other work shared the disk. The factor of six was not run, nor were 100 million documents.
+The slow opening was not traced; other work shared the disk. The target of 5 s is for 100 million documents, which were not run.
