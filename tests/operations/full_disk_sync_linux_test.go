@@ -20,10 +20,10 @@ import (
 // firstNonVoter is the index after those of the default voters.
 const firstNonVoter = 4
 
-// startWithDataVolume starts a cluster in which the data directory of the replica at index is a file system of its own.
-func startWithDataVolume(t *testing.T, options cluster.InitOptions, index int) (*fixture, checkpoint.Paths) {
+// startWithDataVolume starts a cluster in which the data directory of the first non-voter is a file system of its own.
+func startWithDataVolume(t *testing.T, options cluster.InitOptions) (*fixture, checkpoint.Paths) {
 	options.Directory = t.TempDir()
-	paths := checkpoint.GetPaths(cluster.ReplicaDirectory(options.Directory, index))
+	paths := checkpoint.GetPaths(cluster.ReplicaDirectory(options.Directory, firstNonVoter))
 	volumeSet{t: t, isMounted: true}.createVolumes(paths.Data)
 	return newFixture(t, clustertest.Start(t, options), proofjoin.Options{}), paths
 }
@@ -38,7 +38,7 @@ func limitFreeSpace(t *testing.T, path string, freeBytes uint64) {
 
 // stopWithCorruptStateOnAFullDisk stops a cluster whose non-voter then has no room for a second state. segmentPath is a file of its first.
 func stopWithCorruptStateOnAFullDisk(t *testing.T) (f *fixture, paths checkpoint.Paths, segmentPath string) {
-	f, paths = startWithDataVolume(t, cluster.InitOptions{NonVoting: 1}, firstNonVoter)
+	f, paths = startWithDataVolume(t, cluster.InitOptions{NonVoting: 1})
 	for range 5 {
 		f.mustWriteProfiles(1000)
 	}
@@ -67,7 +67,7 @@ func TestFullDiskDeletesACorruptStateOnlyOnceALeaderExists(t *testing.T) {
 
 func TestFullDiskDeletesTheBaseOfASyncOnlyOnceALeaderExists(t *testing.T) {
 	t.Parallel()
-	f, paths := startWithDataVolume(t, cluster.InitOptions{NonVoting: 1}, firstNonVoter)
+	f, paths := startWithDataVolume(t, cluster.InitOptions{NonVoting: 1})
 	for range 5 {
 		f.mustWriteProfiles(1000)
 	}
@@ -114,7 +114,7 @@ func TestFullDiskDeletesAReplacedStateAfterARestart(t *testing.T) {
 	t.Parallel()
 	options := withShortLogs()
 	options.Quorum, options.NonVoting = 4, 1
-	f, paths := startWithDataVolume(t, options, firstNonVoter)
+	f, paths := startWithDataVolume(t, options)
 	for range 5 {
 		f.mustWriteProfiles(1000)
 	}
@@ -146,7 +146,7 @@ func TestFullDiskDeletesAReplacedStateAfterARestart(t *testing.T) {
 
 func TestDamagedStateSyncsInPlaceWithoutRoomForASecond(t *testing.T) {
 	t.Parallel()
-	f, paths := startWithDataVolume(t, cluster.InitOptions{NonVoting: 1}, firstNonVoter)
+	f, paths := startWithDataVolume(t, cluster.InitOptions{NonVoting: 1})
 	for range 5 {
 		f.mustWriteProfiles(1000)
 	}
