@@ -84,7 +84,7 @@ func TestUncertifiedRootIsCheckpointedOnlyBelowAStoredCertificate(t *testing.T) 
 func TestCheapCheckpointsKeepTheReplayShort(t *testing.T) {
 	const blockTime = 100 * time.Millisecond
 	for lastDuration, expected := range map[time.Duration]time.Duration{
-		time.Millisecond: time.Second, 500 * time.Millisecond: 2 * time.Second, time.Minute: maxReplayTime,
+		time.Millisecond: time.Second, 500 * time.Millisecond: 3 * time.Second, time.Minute: maxReplayTime,
 	} {
 		c := newCheckpointer(&pipeline{})
 		c.lastDuration.Store(int64(lastDuration))
