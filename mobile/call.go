@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -17,6 +18,8 @@ type Listener interface {
 
 // call is a running method. Its goroutine continues after a value only when the next one is requested, so that request
 // acknowledges the value. An outbox relies on this to keep an entry until the app has handled its outcome.
+//
+// Invariant: a Next that precedes Cancel gets the actual result of a method that writes, also after Close. Only that tells whether it took effect.
 type call struct {
 	session   *proofjoin.Session
 	arguments string
@@ -24,6 +27,10 @@ type call struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	listeners chan Listener
+	// pendingNexts counts the listeners that the goroutine has not yet taken. unobserved is closed once Cancel has freed the
+	// call and none is left, and finished when the goroutine ends.
+	pendingNexts         sync.WaitGroup
+	unobserved, finished chan struct{}
 	// listener, unless nil, awaits the next value. It belongs to the call's goroutine.
 	listener Listener
 	// turn is closed when the earlier calls that write are in order, and endTurn lets the next one follow.
@@ -35,6 +42,7 @@ type call struct {
 // The calls of "write" and "enqueue" are in the order of their starts.
 func (s *Session) Start(method, argumentsJSON string, key *Key) int32 {
 	c := &call{session: s.session, arguments: argumentsJSON, key: key, listeners: make(chan Listener), endTurn: func() {}}
+	c.unobserved, c.finished = make(chan struct{}), make(chan struct{})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.lastID++; s.isClosed {
@@ -57,14 +65,18 @@ func (s *Session) Start(method, argumentsJSON string, key *Key) int32 {
 // Next calls listener exactly once, with the next value of call id. It does not block.
 func (s *Session) Next(id int32, listener Listener) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	c := s.calls[id]
-	s.mutex.Unlock()
+	if c != nil {
+		c.pendingNexts.Add(1)
+	}
 	go func() {
 		if c != nil {
+			defer c.pendingNexts.Done()
 			select {
 			case c.listeners <- listener:
 				return
-			case <-c.ctx.Done():
+			case <-c.finished:
 			}
 		}
 		listener.OnNext("", encodeError(fmt.Errorf("call %d has ended, or its session is closed: %w", id, context.Canceled)).Error())
@@ -78,12 +90,20 @@ func (s *Session) Cancel(id int32) {
 	if c := s.calls[id]; c != nil {
 		c.cancel()
 		delete(s.calls, id)
+		go func() {
+			c.pendingNexts.Wait()
+			close(c.unobserved)
+		}()
 	}
 }
 
 func (c *call) run(method string) {
+	defer close(c.finished)
 	defer c.cancel()
 	err := c.runMethod(method)
+	if writes := c.turn != nil; !writes && err != nil {
+		err = cmp.Or(c.ctx.Err(), err) // Close also causes errors of the storage and of the client.
+	}
 	c.endTurn()
 	errorJSON := ""
 	if err != nil {
@@ -98,8 +118,8 @@ func (c *call) waitForListener() error {
 	if c.listener == nil {
 		select {
 		case c.listener = <-c.listeners:
-		case <-c.ctx.Done():
-			return c.ctx.Err()
+		case <-c.unobserved:
+			return context.Canceled
 		}
 	}
 	return nil

@@ -90,17 +90,17 @@ func (s *Session) open(clusterJSON, optionsJSON string, transport Transport) (er
 	return err
 }
 
-// Close cancels all calls, and closes the storage.
+// Close cancels all calls, and closes the storage. A write that has been sent ends with an unknown outcome.
 func (s *Session) Close() {
 	s.mutex.Lock()
-	wasClosed, calls := s.isClosed, s.calls
-	s.isClosed, s.calls = true, nil
+	wasClosed := s.isClosed
+	s.isClosed = true
+	for _, running := range s.calls {
+		running.cancel()
+	}
 	s.mutex.Unlock()
 	if wasClosed {
 		return
-	}
-	for _, running := range calls {
-		running.cancel()
 	}
 	if s.client != nil {
 		s.client.Close()

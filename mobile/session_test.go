@@ -182,3 +182,37 @@ func TestEndlessResponseIsStoppedAndCanceled(t *testing.T) {
 	f.requireError(f.requestNext(f.Start("query", notesQuery, nil)), "unavailable", "")
 	<-transport.canceled
 }
+
+// closingStorage closes its session while it saves a record that contains text.
+type closingStorage struct {
+	mobile.Storage
+	text    string
+	session *mobile.Session
+}
+
+func (s *closingStorage) Save(name string, data []byte) error {
+	if s.session != nil && strings.Contains(string(data), s.text) {
+		s.session.Close()
+	}
+	return s.Storage.Save(name, data)
+}
+
+func (*closingStorage) Close() {}
+
+// An app repeats a write after any error that does not say that it may have applied.
+func TestCloseHidesNoOutcome(t *testing.T) {
+	f := startFixture(t)
+	const operations = `"operations": [{"kind": "put", "collection": "notes", "fields": {"id": 1}}]`
+	startClosingCall := func(text, method, arguments string) channelListener {
+		storage := &closingStorage{Storage: must(mobile.OpenDirectoryStorage(t.TempDir())), text: text}
+		t.Cleanup(storage.Storage.Close)
+		f.Session = must(mobile.Open(f.clusterJSON, "", storage, nil))
+		f.readNotes()
+		storage.session = f.Session
+		return f.requestNext(f.Start(method, arguments, f.key))
+	}
+	if answer := <-startClosingCall("position_name", "enqueue", `{"account": "admin", `+operations+`}`); answer[0] != "1" {
+		t.Errorf("the answer for a stored entry is %q, expected its sequence number", answer)
+	}
+	f.requireError(startClosingCall("unresolved_writes", "write", "{"+operations+"}"), "unknown_outcome", "")
+}

@@ -84,7 +84,7 @@ class Session(clusterJson: String, storage: Storage? = null, options: Options = 
     /** The session must have storage. */
     fun getOutbox(account: String): Outbox = Outbox(this, account)
 
-    /** Ends all calls with [ErrorCode.CANCELED], and closes the storage. */
+    /** Closes the storage, and ends all calls with [ErrorCode.CANCELED]. A write or an enqueue reports its actual result. */
     override fun close() {
         binding.close()
         transport.close()
