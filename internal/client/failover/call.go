@@ -188,7 +188,9 @@ func (c *call) handleUpload(acknowledged *attempt, now instant) {
 
 // handleSuccess penalizes the endpoints that the accepted attempt has overtaken or refuted.
 func (c *call) handleSuccess(accepted *attempt, now instant) {
-	c.table.recordSuccess(accepted, now)
+	if c.table.recordSuccess(accepted, now); c.class == Write {
+		c.table.overload.recordSuccess(now)
+	}
 	if c.request.MaxAttempts != 1 {
 		c.table.lanes[c.class].recordLatency(accepted.endTime - accepted.start)
 	}
@@ -261,6 +263,11 @@ func (c *call) recordWorst(failure *Failure) {
 // isShed reports whether a lasting overload explains the last failure of a write.
 func (c *call) isShed(now instant) bool { return c.mayBeShed && c.table.overload.isLasting(now) }
 
+// hasMetOutage reports whether an outage, and not an overload, has made the call older than maxShedRetryAge.
+func (c *call) hasMetOutage() bool {
+	return slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a.hasFailedAs(Unreachable) && a.endTime-c.start >= maxShedRetryAge })
+}
+
 // scheduleRetry sets retryTime. An overloaded read or a shed write with nowhere to go and no budget gets none: waiting would
 // prolong the overload, and hide it from the caller until the timeout.
 func (c *call) scheduleRetry(kind Kind, now instant) (isScheduled bool) {
@@ -278,7 +285,7 @@ func (c *call) scheduleRetry(kind Kind, now instant) (isScheduled bool) {
 	case c.isShed(now) && isPromising && len(c.attempts) < maxRefuserCount:
 	case c.isShed(now):
 		c.backoff, c.retryTime = maxShedRetryAge, never
-		mayRetry := now-c.start < maxShedRetryAge || c.request.Upload != nil
+		mayRetry := now-c.start < maxShedRetryAge || c.request.Upload != nil || c.hasMetOutage()
 		if c.isRetryPaid = mayRetry && c.table.spendBudget(); c.isRetryPaid {
 			c.retryTime = now + c.takeBackoff()
 		}

@@ -47,7 +47,8 @@ const (
 	lastingOverloadTime = 3 * time.Second
 	overloadTimeout     = 2 * time.Second
 	// In a lasting overload, a write repeats an endpoint only if its call is younger than maxShedRetryAge, and after a backoff of at
-	// most that. So the caller has its refusal within 1.5 s. An upload is exempt, because it may take longer than that by itself.
+	// most that. So the caller has its refusal within 1.5 s. An upload and a call that has met an outage are exempt,
+	// because either takes longer than that by itself.
 	maxShedRetryAge = 500 * time.Millisecond
 
 	// WriteSlotFactor scales Config.MaxInFlight for writes, which each last a block or two.

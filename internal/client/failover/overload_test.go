@@ -331,3 +331,38 @@ func TestKnownIssueLongQueueStarvesReads(t *testing.T) {
 		t.Error("no call failed, expected the known issue")
 	}
 }
+
+// An overload is lasting only if its refusals continue for 3 s. Each phase lasts until its end, and then the replicas are healthy.
+func TestBriefOverloadsFailNoWrite(t *testing.T) {
+	type phase struct {
+		endMS int
+		fault behavior
+	}
+	overloaded := refuse(api.Overloaded)
+	for name, phases := range map[string][]phase{
+		"2.9 s":                       {{2900, overloaded}},
+		"three of 1 s, in each 2.5 s": {{1000, overloaded}, {2500, nil}, {3500, overloaded}, {5000, nil}, {6000, overloaded}},
+	} {
+		for _, endpointCount := range []int{1, 4} {
+			synctest.Test(t, func(t *testing.T) {
+				replicas, pool := newWriteFleet(t, endpointCount)
+				var calls sync.WaitGroup
+				var failureCount atomic.Int64
+				start := time.Now()
+				for _, current := range append(phases, phase{endMS: 10_000}) {
+					replicas.setFault(endpointCount, current.fault)
+					for ; time.Since(start) < toDuration(current.endMS); time.Sleep(10 * time.Millisecond) {
+						calls.Go(func() {
+							if call(t.Context(), pool, "") != nil {
+								failureCount.Add(1)
+							}
+						})
+					}
+				}
+				if calls.Wait(); failureCount.Load() > 0 {
+					t.Errorf("%s, %d endpoints: %d calls failed, expected none", name, endpointCount, failureCount.Load())
+				}
+			})
+		}
+	}
+}

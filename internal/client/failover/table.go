@@ -42,19 +42,27 @@ type table struct {
 // writeOverload is the latest series of writes that were refused as overloaded. It belongs to the cluster, because the leader
 // sheds writes whichever replica receives them.
 type writeOverload struct {
-	start, end  instant
-	lastRefusal *Failure
+	// start and lastRefusalTime are those of the first and the last refusal. The overload is over at end.
+	start, lastRefusalTime, end instant
+	lastRefusal                 *Failure
 }
 
 func (o *writeOverload) recordRefusal(refusal *Failure, now instant) {
 	if now >= o.end {
 		o.start = now
 	}
-	o.end, o.lastRefusal = now+overloadTimeout, refusal
+	o.lastRefusalTime, o.end, o.lastRefusal = now, now+overloadTimeout, refusal
+}
+
+// recordSuccess ends the overload once each refused write has had the time for a retry.
+func (o *writeOverload) recordSuccess(now instant) {
+	if now-o.lastRefusalTime >= maxBackoff {
+		o.end = now
+	}
 }
 
 func (o *writeOverload) isLasting(now instant) bool {
-	return now < o.end && now-o.start >= lastingOverloadTime
+	return now < o.end && o.lastRefusalTime-o.start >= lastingOverloadTime
 }
 
 // lane is the shared state of one class.

@@ -1,7 +1,7 @@
 import { OverloadedError, ProofjoinError } from "../../errors.js";
 import type { Deadline } from "../deadline.js";
 import { Attempt, type FailureKind, KINDS } from "./attempt.js";
-import { type Endpoint, type HealthTable, findLeast, MIN_BLOCK_HEDGE_DELAY_MS, SILENCE_TIMEOUT_MS } from "./table.js";
+import { type Endpoint, type HealthTable, findLeast, MAX_BACKOFF_MS, MIN_BLOCK_HEDGE_DELAY_MS, SILENCE_TIMEOUT_MS } from "./table.js";
 import { FinalError, type PoolRequest } from "./request.js";
 
 /** After this time, an attempt may be lost. */
@@ -14,9 +14,7 @@ const PROBE_INTERVAL_MS = 250;
 const POLL_INTERVAL_MS = 50;
 const MAX_LARGE_ATTEMPT_COUNT = 5;
 const MIN_BACKOFF_MS = 20;
-/** It is also how long other endpoints are preferred to a busy one. */
-const MAX_BACKOFF_MS = 1000;
-/** In a lasting overload, only an upload or a younger call repeats an endpoint, so the caller has its refusal within 1.5 s. */
+/** In a lasting overload, an older call repeats an endpoint only with an upload or after an outage, so it fails within 1.5 s. */
 const MAX_SHED_RETRY_AGE_MS = 500;
 /** A replica holds a request for this long, unless each of its writes has a result or is shed. */
 const WRITE_WAIT_MS = 3000;
@@ -298,6 +296,7 @@ export class Call<T> {
   private handleSuccess(accepted: Attempt, result: T): T {
     const now = performance.now();
     this.table.recordSuccess(accepted, this.maxAttempts !== 1);
+    if (this.request.class === "write") this.table.overload.recordSuccess(now);
     for (const earlier of this.attempts.slice(0, this.attempts.indexOf(accepted))) {
       if (earlier.isPending && earlier.isAdvancing(now) && now >= earlier.transferDeadline) this.table.penalize(earlier, true);
       else if (earlier.isPending || (earlier.failureKind === "refused" && !this.preferred)) this.table.penalize(earlier);
@@ -368,7 +367,11 @@ export class Call<T> {
     if (this.isShed(now)) {
       if (isPromising) return 0;
       this.backoffMs = MAX_SHED_RETRY_AGE_MS;
-      this.isRetryPaid = (now - this.start < MAX_SHED_RETRY_AGE_MS || request.upload !== undefined) && this.table.spendBudget();
+      const hasMetOutage = attempts.some(
+        ({ failureKind, endTime }) => failureKind === "unreachable" && endTime - this.start >= MAX_SHED_RETRY_AGE_MS,
+      );
+      const mayRetry = now - this.start < MAX_SHED_RETRY_AGE_MS || request.upload !== undefined || hasMetOutage;
+      this.isRetryPaid = mayRetry && this.table.spendBudget();
       return this.isRetryPaid ? this.takeBackoffMs() : Infinity;
     }
     if (kind === "overloaded" && request.class === "write") {

@@ -15,6 +15,8 @@ const MAX_PENALTY_DOUBLINGS = 4;
 /** Each call earns 1, so the attempts that the budget pays for add at most 10% to the load after an initial burst. */
 const ATTEMPT_COST = 10;
 export const MAX_BUDGET = 200 * ATTEMPT_COST;
+/** It is also how long other endpoints are preferred to a busy one. */
+export const MAX_BACKOFF_MS = 1000;
 /** A shorter write overload may be only the backlog of an outage, which has also emptied the budget. */
 const LASTING_OVERLOAD_MS = 3000;
 /** An overload ends after this time without a refusal. */
@@ -79,17 +81,24 @@ export class Endpoint {
 /** The latest series of writes that were refused as overloaded. The leader sheds writes whichever replica receives them. */
 class WriteOverload {
   private start: number = 0;
+  private lastRefusalTime: number = 0;
   private end: number = 0;
   lastRefusal: ProofjoinError | undefined;
 
   recordRefusal(refusal: ProofjoinError, now: number): void {
     if (now >= this.end) this.start = now;
+    this.lastRefusalTime = now;
     this.end = now + OVERLOAD_TIMEOUT_MS;
     this.lastRefusal = refusal;
   }
 
+  /** Ends the overload once each refused write has had the time for a retry. */
+  recordSuccess(now: number): void {
+    if (now - this.lastRefusalTime >= MAX_BACKOFF_MS) this.end = now;
+  }
+
   isLasting(now: number): boolean {
-    return now < this.end && now - this.start >= LASTING_OVERLOAD_MS;
+    return now < this.end && this.lastRefusalTime - this.start >= LASTING_OVERLOAD_MS;
   }
 }
 
