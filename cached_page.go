@@ -70,7 +70,7 @@ func (c *Client) checkPageAge(page *storage.Page, maxAge time.Duration) error {
 
 // loadResult verifies the stored proof of request against its stored header, and executes the query on it.
 func (s *sessionStorage) loadResult(request *api.QueryRequest) (_ *Result, page *storage.Page, err error) {
-	err = s.runLocked(func() (err error) {
+	err = s.RunLocked(func() (err error) {
 		page, err = s.LoadPage(storage.NewPageKey(request))
 		return err
 	})
@@ -116,7 +116,7 @@ func (s *sessionStorage) restorePage(request *api.QueryRequest) {
 func (s *sessionStorage) savePage(attempt *readAttempt, result *Result) {
 	now := s.client.readClock()
 	page := &storage.Page{Header: *result.header, Proof: attempt.proof, HeldParts: attempt.heldParts, WallTime: now.Wall, ClusterTime: s.client.time.Estimate(now)}
-	_ = s.runLocked(func() error {
+	_ = s.RunLocked(func() error {
 		return s.SavePage(storage.NewPageKey(&attempt.request), page, s.client.options.ProofCacheBytes)
 	})
 }

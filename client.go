@@ -117,7 +117,6 @@ type Client struct {
 	proofs         *proofcache.Cache
 	batcher        writeBatcher
 	batchLimit     batchLimit
-	storageLocks   storageLocks
 	// readTransit is the time.Duration of the last response that only a nonce exchange could prove fresh, or 0.
 	readTransit     atomic.Int64
 	clockTask       backgroundTask

@@ -56,8 +56,7 @@ func (s *Session) GetOutbox(account string) (*Outbox, error) {
 	if s.storage == nil {
 		return nil, fmt.Errorf("%w: the session has no storage, expected one from OpenSession", ErrInvalidRequest)
 	}
-	sender, _ := s.client.storageLocks.senders.LoadOrStore(account, make(chan struct{}, 1))
-	return &Outbox{s, account, storage.NewOutbox(s.storage.Records, account), sender.(chan struct{})}, nil
+	return &Outbox{s, account, storage.NewOutbox(s.storage.Records, account), s.storage.GetSender(account)}, nil
 }
 
 // Enqueue stores operations as one atomic write, and returns its sequence number once it is durable. It needs no key.
@@ -81,7 +80,7 @@ func (o *Outbox) Enqueue(ctx context.Context, label string, operations ...Operat
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	if err := o.session.storage.runLocked(func() error { return o.records.Append(entry) }); err != nil {
+	if err := o.session.storage.RunLocked(func() error { return o.records.Append(entry) }); err != nil {
 		return 0, err
 	}
 	return entry.Sequence, nil
@@ -109,7 +108,7 @@ func (o *Outbox) ListPending() (pending []OutboxEntry, err error) {
 
 // visitEntries passes the pending entries to visit, until that returns false.
 func (o *Outbox) visitEntries(visit func(*storage.OutboxEntry) bool) (head *storage.OutboxHead, err error) {
-	err = o.session.storage.runLocked(func() (err error) {
+	err = o.session.storage.RunLocked(func() (err error) {
 		if head, err = o.records.LoadHead(); err != nil {
 			return err
 		}
@@ -126,7 +125,7 @@ func (o *Outbox) visitEntries(visit func(*storage.OutboxEntry) bool) (head *stor
 // Cancel stops further attempts of a pending entry, without a request. Flush then reports it as OutboxCanceled, or as
 // applied if an earlier attempt has succeeded. Cancel does nothing for another sequence number.
 func (o *Outbox) Cancel(sequence uint64) error {
-	return o.session.storage.runLocked(func() error {
+	return o.session.storage.RunLocked(func() error {
 		head, err := o.records.LoadHead()
 		if err != nil || sequence < head.First || sequence >= head.Next {
 			return err
@@ -143,7 +142,7 @@ func (o *Outbox) Cancel(sequence uint64) error {
 // Restart continues a diverged outbox under a new position. Flush then applies each pending entry, also one that a copy of the storage has applied.
 func (o *Outbox) Restart(ctx context.Context) error {
 	return o.runAsSender(ctx, func() error {
-		return o.session.storage.runLocked(func() error {
+		return o.session.storage.RunLocked(func() error {
 			head, err := o.records.LoadHead()
 			if err != nil {
 				return err
@@ -157,7 +156,7 @@ func (o *Outbox) Restart(ctx context.Context) error {
 // Delete discards the outbox with its pending entries, also if it is damaged. A later Enqueue starts a new one.
 // An entry that was already sent can still apply until its write expires.
 func (o *Outbox) Delete(ctx context.Context) error {
-	return o.runAsSender(ctx, func() error { return o.session.storage.runLocked(o.records.Delete) })
+	return o.runAsSender(ctx, func() error { return o.session.storage.RunLocked(o.records.Delete) })
 }
 
 func (o *Outbox) runAsSender(ctx context.Context, function func() error) error {

@@ -147,7 +147,7 @@ func (f *outboxFlush) finishEntry(entry *storage.OutboxEntry, position storage.O
 		}
 	}
 	f.head.Position = position.Encode()
-	return f.session.storage.runLocked(func() error { return f.records.RemoveFirst(position) })
+	return f.session.storage.RunLocked(func() error { return f.records.RemoveFirst(position) })
 }
 
 // followPosition finishes the entries that the cluster's position has passed. The session is at or above the height of the mismatch.

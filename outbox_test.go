@@ -4,6 +4,7 @@ import (
 	"crypto/elliptic"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -147,14 +148,22 @@ func TestCopiedOutboxOrRestoredClusterDiverges(t *testing.T) {
 	})
 }
 
-func TestConcurrentCallersShareOneOutbox(t *testing.T) {
+// yieldingStorage lets other goroutines run during each Save, as a disk does.
+type yieldingStorage struct{ *memoryStorage }
+
+func (s yieldingStorage) Save(name string, data []byte) error {
+	runtime.Gosched()
+	return s.memoryStorage.Save(name, data)
+}
+
+func TestConcurrentSessionsAndClientsShareOneOutbox(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		const callerCount, entryCount = 4, 20
-		client, storage := cluster.openClient(proofjoin.Options{}), newMemoryStorage()
+		clients, storage := []*proofjoin.Client{cluster.openClient(proofjoin.Options{}), cluster.openClient(proofjoin.Options{})}, yieldingStorage{newMemoryStorage()}
 		var sequences []uint64
 		var callers sync.WaitGroup
-		for range callerCount {
-			session, err := client.OpenSession(storage)
+		for index := range callerCount {
+			session, err := clients[index%len(clients)].OpenSession(storage)
 			requireSuccess(t, err)
 			outbox := getOutbox(t, session)
 			callers.Go(func() {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/client/storage"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -12,7 +11,8 @@ import (
 )
 
 // Storage keeps a session, its cached pages and its outboxes across restarts. It is trusted like cluster.json, and holds no secret key.
-// It belongs to one Client at a time, which never calls it concurrently. Its methods are:
+// All sessions and clients of a process may share one value, which they never call concurrently. Two values or processes must not have the
+// same data, so an implementation locks that when it opens, as DirectoryStorage does. Its methods are:
 //
 //	Load(name string) ([]byte, error)    // nil if name has no value
 //	Save(name string, data []byte) error // atomic, and durable once it has succeeded
@@ -31,22 +31,18 @@ var (
 
 const sessionRecordName, schemaRecordName = "session", "schema"
 
-// OpenDirectoryStorage returns a Storage whose values are files in the directory at path, which it creates if necessary.
-func OpenDirectoryStorage(path string) (Storage, error) { return storage.OpenDirectory(path) }
+// DirectoryStorage is a Storage whose values are files. It holds a lock on its directory until its method Close or the end of the process.
+type DirectoryStorage = storage.Directory
 
-// storageLocks serializes the sessions of a client that may have the same Storage.
-type storageLocks struct {
-	// mutex is held for each call of a Storage, and across each read-modify-write of a record.
-	mutex sync.Mutex
-	// senders maps an account to the semaphore of its outboxes' Flush, a chan struct{} of capacity 1.
-	senders sync.Map
-}
+// OpenDirectoryStorage creates the directory at path if necessary. It fails with ErrStorageFailed while that is open, in any process.
+func OpenDirectoryStorage(path string) (*DirectoryStorage, error) { return storage.OpenDirectory(path) }
 
 // sessionStorage is the Storage of a session from OpenSession.
 type sessionStorage struct {
 	storage.Records
+	*storage.Locks
 	client *Client
-	// schemaHash is that of the stored schema. storageLocks.mutex guards it.
+	// schemaHash is that of the stored schema. The Locks guard it.
 	schemaHash trie.Hash
 }
 
@@ -58,12 +54,12 @@ func (c *Client) OpenSession(backend Storage) (*Session, error) {
 	if backend == nil {
 		return nil, fmt.Errorf("%w: the storage is nil", ErrInvalidRequest)
 	}
-	stored := &sessionStorage{Records: storage.Records{Backend: backend, ClusterID: c.trust.ClusterID}, client: c}
-	if err := stored.runLocked(stored.loadSchema); err != nil {
+	stored := &sessionStorage{Records: storage.Records{Backend: backend, ClusterID: c.trust.ClusterID}, Locks: storage.GetLocks(backend), client: c}
+	if err := stored.RunLocked(stored.loadSchema); err != nil {
 		return nil, err
 	}
 	session := c.NewSharedSession(func(merge func([]byte) ([]byte, error)) error {
-		return stored.runLocked(func() error { return stored.updateSession(merge) })
+		return stored.RunLocked(func() error { return stored.updateSession(merge) })
 	})
 	session.storage = stored
 	if err := session.SyncShared(); err != nil {
@@ -77,12 +73,6 @@ func (c *Client) OpenSession(backend Storage) (*Session, error) {
 func ClearSession(backend Storage) error {
 	records := storage.Records{Backend: backend}
 	return errors.Join(records.DeletePages(), records.Delete(schemaRecordName), records.Delete(sessionRecordName))
-}
-
-func (s *sessionStorage) runLocked(function func() error) error {
-	s.client.storageLocks.mutex.Lock()
-	defer s.client.storageLocks.mutex.Unlock()
-	return function()
 }
 
 // loadSchema gives a client without a schema the stored one. Its height is 0, so any proven schema replaces it.

@@ -252,3 +252,34 @@ func TestDirectoryStorageReportsAnEmptyFileAsDamage(t *testing.T) {
 		requireClass(t, err, proofjoin.ErrInvalidStorage)
 	})
 }
+
+func TestDirectoryStorageIsOpenOnlyOnce(t *testing.T) {
+	directory := t.TempDir()
+	first, err := proofjoin.OpenDirectoryStorage(directory)
+	requireSuccess(t, err)
+	requireSuccess(t, first.Save("name", []byte("first")))
+	_, err = proofjoin.OpenDirectoryStorage(directory)
+	requireClass(t, err, proofjoin.ErrStorageFailed)
+
+	requireSuccess(t, first.Close())
+	second, err := proofjoin.OpenDirectoryStorage(directory)
+	requireSuccess(t, err)
+	defer second.Close()
+	requireClass(t, first.Save("name", []byte("late")), os.ErrClosed)
+	requireClass(t, first.Delete("name"), os.ErrClosed)
+	if data, err := second.Load("name"); string(data) != "first" {
+		t.Errorf("the value is %q with error %v, expected that from before Close", data, err)
+	}
+}
+
+// mapStorage is a proofjoin.Storage that cannot be the key of a map.
+type mapStorage struct {
+	*memoryStorage
+	_ map[string]string
+}
+
+func TestStorageNeedNotBeComparable(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		requireName(t, cluster.startApp(mapStorage{memoryStorage: newMemoryStorage()}, proofjoin.Options{}), "")
+	})
+}

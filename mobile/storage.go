@@ -2,15 +2,12 @@ package mobile
 
 import (
 	"fmt"
-	"io/fs"
-	"os"
-	"sync"
-	"syscall"
 
 	"github.com/proofjoin/proofjoin"
 )
 
 // Storage keeps a session, its cached pages and its outboxes. A name has at most 64 lowercase letters, digits and hyphens.
+// Two sessions must not have the same data, so an implementation locks that until Close, as OpenDirectoryStorage does.
 type Storage interface {
 	// Load returns null or no bytes if name has no value.
 	Load(name string) ([]byte, error)
@@ -27,20 +24,16 @@ type storageAdapter struct{ Storage }
 
 func (a storageAdapter) Load(name string) ([]byte, error) {
 	data, err := a.Storage.Load(name)
-	if _, isDirectory := a.Storage.(*directoryStorage); len(data) == 0 && !isDirectory {
+	if _, isDirectory := a.Storage.(directoryStorage); len(data) == 0 && !isDirectory {
 		data = nil
 	}
 	return data, err
 }
 
-// directoryStorage holds a lock on its directory. Two sessions would overwrite each other's entries of an outbox, and an
-// app easily opens two: in a recreated activity, or in an extension.
-type directoryStorage struct {
-	// mutex keeps the lock until a running method has returned.
-	mutex   sync.Mutex
-	lock    *os.File
-	backend proofjoin.Storage
-}
+// directoryStorage has a Close without a result.
+type directoryStorage struct{ *proofjoin.DirectoryStorage }
+
+func (d directoryStorage) Close() { _ = d.DirectoryStorage.Close() } // Each Save has synced its own file.
 
 // OpenDirectoryStorage returns a Storage of files in the directory at path, which it creates if necessary. It fails while
 // that directory is open, in any process.
@@ -49,15 +42,7 @@ func OpenDirectoryStorage(path string) (Storage, error) {
 	if err != nil {
 		return nil, encodeError(err)
 	}
-	lock, err := os.Open(path)
-	if err != nil {
-		return nil, encodeError(fmt.Errorf("%w: %w", proofjoin.ErrStorageFailed, err))
-	}
-	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		_ = lock.Close()
-		return nil, encodeError(fmt.Errorf("%w: lock %s, which only one session may have open: %w", proofjoin.ErrStorageFailed, path, err))
-	}
-	return &directoryStorage{lock: lock, backend: backend}, nil
+	return directoryStorage{backend}, nil
 }
 
 // ClearSession deletes all of storage but its outboxes, also if it is damaged, and then closes it.
@@ -67,37 +52,4 @@ func ClearSession(storage Storage) error {
 	}
 	defer storage.Close()
 	return encodeError(proofjoin.ClearSession(storage))
-}
-
-func (d *directoryStorage) runIfOpen(function func() error) error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if d.lock == nil {
-		return fs.ErrClosed
-	}
-	return function()
-}
-
-func (d *directoryStorage) Load(name string) (data []byte, err error) {
-	err = d.runIfOpen(func() (err error) {
-		data, err = d.backend.Load(name)
-		return err
-	})
-	return data, err
-}
-
-func (d *directoryStorage) Save(name string, data []byte) error {
-	return d.runIfOpen(func() error { return d.backend.Save(name, data) })
-}
-
-func (d *directoryStorage) Delete(name string) error {
-	return d.runIfOpen(func() error { return d.backend.Delete(name) })
-}
-
-func (d *directoryStorage) Close() {
-	_ = d.runIfOpen(func() error {
-		lock := d.lock
-		d.lock = nil
-		return lock.Close()
-	})
 }

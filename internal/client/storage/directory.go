@@ -7,13 +7,25 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
+
+	"github.com/gofrs/flock"
 )
 
-// directory is a Backend with one file for each name.
-type directory string
+// lockName is no valid name of a record.
+const lockName = ".lock"
 
-// OpenDirectory creates the directory at path unless it exists, and returns its Backend.
-func OpenDirectory(path string) (Backend, error) {
+// Directory is a Backend with one file for each name. It holds a lock from OpenDirectory until Close or the end of the process.
+// Two writers would overwrite each other's entries of an outbox, and an app easily has two: in an extension, or in a second process.
+type Directory struct {
+	path string
+	// mutex keeps the lock until a running method has returned.
+	mutex sync.Mutex
+	lock  *flock.Flock
+}
+
+// OpenDirectory creates the directory at path unless it exists. It fails while that is open, in any process.
+func OpenDirectory(path string) (*Directory, error) {
 	_, statErr := os.Stat(path)
 	err := os.MkdirAll(path, 0o700)
 	if err == nil && statErr != nil {
@@ -22,20 +34,60 @@ func OpenDirectory(path string) (Backend, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrFailed, err)
 	}
-	return directory(path), nil
+	lock := flock.New(filepath.Join(path, lockName))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("%w: lock %s: %w", ErrFailed, path, err)
+	} else if !isLocked {
+		return nil, fmt.Errorf("%w: %s is locked, expected no other open storage there", ErrFailed, path)
+	}
+	return &Directory{path: path, lock: lock}, nil
 }
 
-func (d directory) Load(name string) ([]byte, error) {
-	data, err := os.ReadFile(filepath.Join(string(d), name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+// Close releases the lock. The other methods fail from then on.
+func (d *Directory) Close() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.lock.Close()
+}
+
+// accessFile calls function with the path of name, unless d is closed.
+func (d *Directory) accessFile(name string, function func(path string) error) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.lock.Locked() {
+		return fs.ErrClosed
 	}
+	return function(filepath.Join(d.path, name))
+}
+
+// Load implements Backend.
+func (d *Directory) Load(name string) (data []byte, err error) {
+	err = d.accessFile(name, func(path string) (err error) {
+		data, err = os.ReadFile(path)
+		return ignoreAbsence(err)
+	})
 	return data, err
 }
 
-// Save uses a fixed temporary name, because apps are killed often, and each random one would stay forever.
-func (d directory) Save(name string, data []byte) error {
-	path := filepath.Join(string(d), name)
+// Save implements Backend.
+func (d *Directory) Save(name string, data []byte) error {
+	return d.accessFile(name, func(path string) error { return replaceFile(path, data) })
+}
+
+// Delete implements Backend.
+func (d *Directory) Delete(name string) error {
+	return d.accessFile(name, func(path string) error { return ignoreAbsence(os.Remove(path)) })
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// replaceFile uses a fixed temporary name, because apps are killed often, and each random one would stay forever.
+func replaceFile(path string, data []byte) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -47,14 +99,7 @@ func (d directory) Save(name string, data []byte) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDirectory(string(d))
-}
-
-func (d directory) Delete(name string) error {
-	if err := os.Remove(filepath.Join(string(d), name)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return syncDirectory(filepath.Dir(path))
 }
 
 func syncDirectory(path string) error {

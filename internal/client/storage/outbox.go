@@ -162,7 +162,7 @@ func (o Outbox) RemoveFirst(position OutboxPosition) error {
 	if err != nil {
 		return err
 	} else if head.First != position.Sequence {
-		return fmt.Errorf("%w: the first entry of %q changed from %d to %d while it was sent, expected one client for each storage", ErrInvalid, o.name, position.Sequence, head.First)
+		return fmt.Errorf("%w: the first entry of %q changed from %d to %d while it was sent, expected no other handle of the storage", ErrInvalid, o.name, position.Sequence, head.First)
 	}
 	head.First, head.Position = head.First+1, position.Encode()
 	if err := o.SaveHead(head); err != nil {
