@@ -47,6 +47,13 @@ func (p *Proxy) SetChangeAttack(attack ChangeAttack) { p.changeAttack.Store(&att
 
 // ServeHTTP implements http.Handler.
 func (p *Proxy) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	// net/http closes the body once a response starts. If the transport then still reads it, it cuts that response short.
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, api.MaxRequestBytes))
+	if err != nil {
+		writeRefusal(writer, err)
+		return
+	}
+	request.Body = io.NopCloser(bytes.NewReader(body))
 	attack, changeAttack, isPost := *p.attack.Load(), *p.changeAttack.Load(), request.Method == http.MethodPost
 	switch {
 	case isPost && attack != nil && request.URL.Path == api.QueryPath:
@@ -68,7 +75,7 @@ type message[T any] interface {
 func serveAttack[T any, M message[T]](p *Proxy, writer http.ResponseWriter, request *http.Request, attack func(T, func(T) (api.ProofResponse, error)) (api.ProofResponse, error)) {
 	var decoded T
 	var response api.ProofResponse
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, api.MaxRequestBytes))
+	body, err := io.ReadAll(request.Body)
 	if err == nil {
 		err = M(&decoded).Decode(body)
 	}
