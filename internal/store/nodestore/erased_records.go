@@ -46,8 +46,13 @@ func (e *erasedRecords) dropExpired(firstVersion uint32) (byteCount int64) {
 	return e.byteCount
 }
 
-// zeroRecords erases records of one segment, which no view and no snapshot after lastVersion uses. It waits while too many are in memory.
+// zeroRecords erases one or more records of one segment, which no view and no snapshot after lastVersion uses. It waits while too many are in memory.
 func (s *Store) zeroRecords(ctx context.Context, records []segment.Record, lastVersion uint32) error {
+	release := s.segments.RetainSegment(records[0]) // The cleaner may remove it at any time.
+	if release == nil {
+		return nil
+	}
+	defer release()
 	maxBytes := max(s.cache.limitBytes/64, 4<<20)
 	for index := 0; index < len(records) && lastVersion >= s.recycler.firstVersion.Load(); {
 		if ctx.Err() != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
 )
 
 // newZeroingFixture returns a store whose next purge of secret zeroes a record between live ones. inject precedes each operation on its files.
@@ -74,5 +75,39 @@ func TestPurgeRemovesASegmentThatItCannotZero(t *testing.T) {
 	waitUntilRepaired(t, f.Store)
 	if requireNoError(t, f.Purge(t.Context(), newDocumentScope(secret))); isOnDisk(t, f.options.FS, secret) {
 		t.Error("the document is in a segment after the second purge, expected it in none")
+	}
+}
+
+// The cleaner works beside the last phase of a purge, so it may empty and release the segment whose record that is reading.
+func TestZeroingKeepsItsSegmentOpen(t *testing.T) {
+	t.Parallel()
+	var beforeRead atomic.Pointer[func()]
+	f, secret := newZeroingFixture(t, 400, newLimits(12, 1500, 4, 8), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt {
+			if callback := beforeRead.Swap(nil); callback != nil {
+				(*callback)()
+			}
+		}
+		return nil
+	})
+	f.stopBackground()
+	f.workers.Wait()
+	requireNoError(t, f.segments.Seal())
+	fingerprints, _ := listSearchedFingerprints(newDocumentScope(secret))
+	number := nodetrie.FindStub(f.Latest().trees["counted"].getRoot(), getNumberKey(200)).GetLocation().GetSegment()
+	records, err := f.segments.FindRecords(number, fingerprints)
+	requireNoError(t, err)
+	var retainedBytes int64
+	removeSegment := func() {
+		requireNoError(t, f.cleaner.cleanSegments(t.Context(), f.cleaner.listCandidates()))
+		f.save(nil)
+		expireHistory(t, f.Store)
+		f.cleaner.releaseExpired()
+		retainedBytes = f.GetStatistics().DiskBytes
+	}
+	beforeRead.Store(&removeSegment)
+	requireNoError(t, f.zeroRecords(t.Context(), records, f.Latest().version))
+	if actual := f.GetStatistics().DiskBytes; actual >= retainedBytes {
+		t.Errorf("DiskBytes is %d after zeroRecords, expected less than the %d during its read", actual, retainedBytes)
 	}
 }

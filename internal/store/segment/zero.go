@@ -10,6 +10,18 @@ import (
 // CanBeZeroed reports whether ZeroRecords would accept r now.
 func (r Record) CanBeZeroed() bool { return r.file.hasOneLink() }
 
+// RetainSegment keeps the segment of record open, and its number taken, until release is called. It returns nil if a commit has removed
+// that segment, after which record.Location may name another.
+func (s *Set) RetainSegment(record Record) (release func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if record.file.isRemoved {
+		return nil
+	}
+	record.file.referenceCount++
+	return func() { s.releaseFiles([]*file{record.file}) }
+}
+
 // ZeroRecords durably overwrites the content of records, which belong to one segment. No snapshot, view or manifest may use
 // them. After a crash or an error, any part of them may remain, and the call can be repeated.
 // It returns ErrMustRemove, and changes nothing, if the segment has a hard link in another directory, or its file was deleted.
