@@ -70,3 +70,6 @@ In a cluster of 1,000 profiles that gained 1,000 more, a stopped replica lost ev
 
 `faultcheck run --scale 0.05 --seed 7 --memory 128MiB --read-rate 30 --write-rate 300 --kinds 'damage*,takedown*,corrupt-state,corrupt-checkpoint' --faults 32` passed, with no failure among 89,511 calls.
 Its crashes are SIGKILL. The store's own tests drop unsynced writes before each file operation of a repair and of a purge.
+
+In a later review, four voters with a state of a few MB were killed together under writes, and each got random damage before the restart. With one or four damaged sectors each, all 40 restarts recovered.
+With ten each, the first did not: two voters had lost the same leaf, and the other two its partition.
