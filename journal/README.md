@@ -126,6 +126,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The load generator and its answer check](load-generator.md)
 - [Results of the first version](first-version-results.md)
 - [Running on many machines](fleet.md)
+- [What a leader of 1,000 does for each voter](leader-cost.md)
 - [Where the time goes](time-use.md)
 - [The history check](fault-check.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)

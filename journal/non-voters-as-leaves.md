@@ -13,7 +13,7 @@ The rule includes messages *from* a non-voter. A relay that forged its acknowled
 ## Who sends the blocks
 
 Some voter must now send each non-voter its copy, so the busiest sends at least non-voters / voters. The table has the copies of one block that the busiest voter sends, in the simulated network of
-`TestVotersShareTheBlocksOfNonVoters`, with one seed. The voters have the first indexes.
+`TestNonVotersShareTheBlocks`, with one seed. The voters have the first indexes.
 
 | Voters + non-voters | Before, with non-voters as relays | The voters' routing rule alone | With uplinks: leader, busiest | Lower bound |
 |---|--:|--:|--:|--:|
@@ -45,3 +45,26 @@ The voters' bandwidth now bounds the number of non-voters. Statuses grow too, si
 Hundreds of non-voters need more voters, or a feed outside Raft.
 
 **Tests.** `TestNonVoterCannotActAsALeader` on real processes, `TestNonVoterCannotSendAsAnotherReplica`, `TestAllMembersAreReachedThroughVotersAlone` and `TestNonVotersAreReachedAfterTheirLinksFail`.
+
+## Bodies pass between non-voters
+
+The rule above is stricter than safety needs. An envelope names its blocks by SHA-256, and a receiver hashes what it gets, so only the envelope must come through voters. Each non-voter now has a source, another non-voter in
+its row or column, from which it fetches the blocks. The source answers when the block arrives, so the requests of all levels overlap. Its status tells the voters to omit the bodies.
+
+| Voters + non-voters | 4 + 12 | 4 + 56 | 4 + 196 | 4 + 996 | 12 + 48 | 60 + 60 | 60 + 940 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Copies from the busiest voter, before | 6 | 18 | 63 | 323 | 14 | 20 | 62 |
+| After | 3 | 4 | 4 | 4 | 8 | 15 | 32 |
+| From the busiest non-voter | 5 | 12 | 12 | 12 | 11 | 10 | 12 |
+
+In [`BenchmarkLeaderCost`](leader-cost.md) at 4 + 996, the time to a certificate fell from 195 to 60 ms, because the voters' blocks no longer queue behind those copies. The last acknowledgement of a block of 20 KB comes after 32 ms in place of
+92 there, and after 24 in place of 15 at 4 + 56. At 60 + 940 the leader still sends a copy to each adjacent voter that has an uplink.
+
+- **The receiver chooses, not the voter.** If voters always omitted the bodies, a non-voter without a working source would fetch every block, and repeat that fetch on a voter whose link is already full. With the flag, the fallback is the earlier behavior.
+- **The timeout grows with the depth.** With one timeout, a source that withholds a block would send its whole subtree to the voters.
+
+One run of 4 + 12 real processes at 300 writes/s paused the source of all others for 4 s. No call failed, none of 1,698 compared answers was wrong, and the greatest root age was 526 ms.
+
+**Not built: non-voters outside Raft.** They remain learners, and the packets are what is left. At 4 + 996 the leader has 5,200 a second, 2 MB/s of them without blocks, and 0.3 cores in that benchmark. The busiest voter has 12,200. By
+estimate, most are the statuses of about 500 uplinks, and one envelope for each non-voter and message. Leaving Raft would remove neither, since a non-voter still needs each hash and the leader's identity from a voter. They go only if the
+leader signs one announcement for all non-voters, which these then relay, and if a promotion enters Raft as a join does.

@@ -196,7 +196,6 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 	case m.kind == kindAppend || m.kind == kindHeartbeat:
 		c.handleLeaderMessage(&m)
 	case !c.isAddressee(&m):
-	case c.isUnneededAcknowledgement(&m):
 	case m.kind == kindPreVote:
 		c.handleVoteRequest(election.PreVote, &m)
 	case m.kind == kindVote:

@@ -94,7 +94,7 @@ func (m *message) encode(self uint32) relay.Message {
 	}
 	return relay.Message{
 		From: self, To: m.peer, Channel: relay.ChannelConsensus,
-		Bulk: m.kind == kindAppend || m.kind == kindEntries, Payload: payload, Bodies: bodies,
+		Bulk: m.kind == kindAppend || m.kind == kindEntries, IsBroadcast: m.kind == kindAppend, Payload: payload, Bodies: bodies,
 	}
 }
 

@@ -35,7 +35,6 @@ type Pacer interface {
 type proposer struct {
 	nextHeartbeat, nextBlock, lastBlock time.Duration
 	window                              uplinkWindow
-	sampler                             acknowledgementSampler
 	quorumCheck                         quorumCheck
 	// isBacklogged means that the window limited the last payload.
 	isBacklogged bool
@@ -64,12 +63,13 @@ func (c *Core) setLeading(isLeader bool) {
 		return
 	}
 	c.proposer.quorumCheck = newQuorumCheck(c.raft.id)
+	c.raft.counter.resetCount()
 	c.skipProbes()
 	status := c.raft.node.BasicStatus()
 	c.recovery.leaderEnd = entryID{Term: status.GetTerm(), Index: c.disk.last.Index}
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
-	p.barrier, p.joins, p.sampler = c.disk.last.Index+1, map[uint32]join{}, acknowledgementSampler{}
+	p.barrier, p.joins = c.disk.last.Index+1, map[uint32]join{}
 	p.window, p.lastTimestamp = uplinkWindow{}, 0
 }
 

@@ -35,6 +35,7 @@ type raftInstance struct {
 	node     *raft.RawNode
 	id       uint64
 	isLeader bool
+	counter  acknowledgementCounter
 	// role is that of the last Ready.
 	role election.Role
 	// storage mirrors the end of the durable log.
@@ -142,6 +143,9 @@ func (c *Core) startRaft() {
 	}
 	logger := raftLogger{DefaultLogger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}, logger: c.config.Logger}
 	node, err := raft.NewRawNode(newLibraryConfig(c.raft.id, c.raft.storage, c.position.Index, logger))
+	if err == nil {
+		c.raft.counter, err = newAcknowledgementCounter(node)
+	}
 	if err != nil {
 		c.fail(fmt.Errorf("start raft: %w", err))
 		return
@@ -164,6 +168,7 @@ func (c *Core) reconfigure(previous Membership) {
 	if slices.Equal(previous.Members, next.Members) {
 		return
 	}
+	c.raft.counter.resetCount()
 	change := buildConfChange(previous, next)
 	if next.IsJoint() || len(change.Changes) == 0 {
 		c.raft.node.ApplyConfChange(change)
@@ -181,6 +186,9 @@ func (c *Core) reconfigure(previous Membership) {
 func (c *Core) step(m *raftpb.Message) {
 	if c.raft.isLeader {
 		c.recordAnswer(m)
+		if c.recordAcknowledgement(m) {
+			return
+		}
 	}
 	if err := c.raft.node.Step(m); err != nil && !errors.Is(err, raft.ErrStepPeerNotFound) {
 		c.fail(fmt.Errorf("step raft message %s: %w", m.GetType(), err))

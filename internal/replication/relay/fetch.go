@@ -23,6 +23,8 @@ type arrival struct {
 	bodies        []*body
 	fetchAttempts int
 	nextFetch     time.Time
+	// hasAskedSource means that the first fetch went to the bodySource. fetchAttempts does not count that one.
+	hasAskedSource bool
 }
 
 // fetcher holds back the bulk envelopes that lack a body, and the later ones from the same peer.
@@ -78,9 +80,16 @@ func (r *Router) resolveBodies(now time.Time, a *arrival) (missing []bodyHash, s
 	return missing, size
 }
 
-// fetchBodies alternates between the peer that sent the envelope, which held the bodies then, and
-// other neighbors, in case that peer has failed.
+// fetchBodies asks the bodySource first for those of a broadcast. It then alternates between the peer that
+// sent the envelope, which held the bodies then, and other neighbors, in case that peer has failed.
 func (r *Router) fetchBodies(now time.Time, a *arrival, missing []bodyHash) {
+	if a.hasAskedSource {
+		r.topology.bodySource.suspendedUntil = now.Add(sourceSuspension)
+	} else if source := r.topology.findSourceLink(now); source != nil && a.isBroadcast && a.fetchAttempts == 0 {
+		a.hasAskedSource, a.nextFetch = true, now.Add(r.topology.bodySource.getTimeout())
+		r.requestBodies(now, source, missing)
+		return
+	}
 	source := r.topology.findLink(a.peer)
 	if source == nil || a.fetchAttempts%2 == 1 {
 		if other := r.topology.selectLink(a.fetchAttempts, func(l *link) bool { return l.isFast && l.peer != a.peer }); other != nil {
@@ -89,6 +98,11 @@ func (r *Router) fetchBodies(now time.Time, a *arrival, missing []bodyHash) {
 	}
 	a.fetchAttempts++
 	a.nextFetch = now.Add(fetchInterval)
+	r.requestBodies(now, source, missing)
+}
+
+// requestBodies does nothing if source is nil.
+func (r *Router) requestBodies(now time.Time, source *link, missing []bodyHash) {
 	for _, hash := range missing {
 		if source != nil && now.Sub(r.fetcher.requestedAt[hash]) >= fetchInterval {
 			r.fetcher.requestedAt[hash] = now
@@ -99,12 +113,14 @@ func (r *Router) fetchBodies(now time.Time, a *arrival, missing []bodyHash) {
 	}
 }
 
-// answerFetches sends the requested bodies that are cached.
+// answerFetches sends the requested bodies that are cached. A non-voter sends the others when they arrive.
 func (r *Router) answerFetches(now time.Time, l *link, hashes []bodyHash) {
 	for _, hash := range hashes {
 		if found := r.cache.find(now, hash); found != nil {
 			box := r.ensureOutbox(l, true, now)
 			box.fetchedBodies = append(box.fetchedBodies, found)
+		} else if r.topology.isNonVoter(r.topology.self) {
+			l.deferFetch(hash)
 		}
 	}
 }

@@ -46,6 +46,17 @@ func (g *grid) getRow(replica uint32) int { return int(replica / g.width) }
 // getSection returns the index of the section of its row that holds replica.
 func (g *grid) getSection(replica uint32) uint32 { return replica % g.width / g.sectionLength }
 
+// getSectionCells returns the first cell and the length of the section of its row that holds replica.
+func (g *grid) getSectionCells(replica uint32) (first, length uint32) {
+	first = replica - replica%g.width%g.sectionLength
+	return first, min(g.sectionLength, g.width-first%g.width)
+}
+
+// getColumnSection returns the index of the section of its column that holds replica.
+func (g *grid) getColumnSection(replica uint32) uint32 { return replica / g.width / g.sectionLength }
+
+func (g *grid) hasSections() bool { return g.sectionLength < g.width }
+
 func (g *grid) contains(replica uint32) bool {
 	return g.getRow(replica) < len(g.rows) && containsReplica(g.rows[g.getRow(replica)], replica)
 }

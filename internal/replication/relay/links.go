@@ -73,6 +73,8 @@ type link struct {
 	// The next status is sent an interval after statusSentAt, or at once if statusDue is set.
 	statusSentAt time.Time
 	statusDue    bool
+	// deferredFetches lists the bodies that the peer has requested before they arrived here, oldest first.
+	deferredFetches []bodyHash
 }
 
 func (l *link) isInUse(now time.Time) bool { return l.up && now.Before(l.usedUntil) }
@@ -108,7 +110,8 @@ type topology struct {
 	// nonVoters and pendingVoters are in ascending order.
 	nonVoters, pendingVoters []uint32
 	// uplinks lists the voters to which a non-voter keeps links, whatever the grid.
-	uplinks []uint32
+	uplinks    []uint32
+	bodySource bodySource
 	// links is in ascending order of peer.
 	links []*link
 	meter delayMeter
@@ -145,6 +148,7 @@ func (t *topology) setMembers(now time.Time, members []uint32) {
 		l.inGrid = t.grid.areNeighbors(t.self, l.peer)
 	}
 	t.selectUplinks()
+	t.selectBodySource()
 	t.probes, t.firstProbeAt = make(map[int]*rowProbe), now.Add(statusInterval)
 	t.stale, t.announceAt, t.nextCheck = true, now, now
 }
@@ -332,7 +336,7 @@ func (t *topology) takeStatus(now time.Time, l *link, advance time.Duration) *li
 	l.statusDue, l.statusSentAt, l.hasRequestedStatuses = false, now, l.isMonitored
 	return &linkStatus{
 		hearsReceiver: l.heard, needsLink: l.inGrid || now.Before(l.neededUntil), isMonitored: l.isMonitored, slowedPeers: t.slowedPeers,
-		width: t.grid.width, reach: t.reach, timestamp: t.meter.getTimestamp(now), echo: l.takeEcho(now),
+		width: t.grid.width, reach: t.reach, timestamp: t.meter.getTimestamp(now), echo: l.takeEcho(now), hasBodySource: t.findSourceLink(now) != nil,
 	}
 }
 

@@ -51,6 +51,9 @@ type Message struct {
 	Bulk bool
 	// Urgent selects the path with the fewest hops, which costs a large cluster more packets.
 	Urgent bool
+	// IsBroadcast marks the Bulk messages of a series that nearly all replicas get. They take longer paths, on which
+	// the sender and the voters send fewer copies of the Bodies.
+	IsBroadcast bool
 	// RoundTrip is set on delivery. It is the longest round trip of any link that the message has crossed,
 	// which also shows a delay of the opposite direction, or the pause from which the sender had just resumed.
 	RoundTrip time.Duration

@@ -8,7 +8,7 @@ import (
 
 // A relay states who sent a message, and only voters are assumed honest. So no message passes through a non-voter,
 // and one that claims to have is dropped. The grid then has no path to most non-voters, so each keeps uplinks to
-// voters, which share its messages. See journal/non-voters-as-leaves.md.
+// voters, which share its messages. Only bodies pass between non-voters. See journal/non-voters-as-leaves.md.
 
 // uplinkCount is the number of a non-voter's uplinks. With two, one does not lead, and can send the leader's blocks.
 const uplinkCount = 2
@@ -17,6 +17,7 @@ const uplinkCount = 2
 func (r *Router) SetNonVoters(nonVoters []uint32) {
 	r.topology.nonVoters = slices.Sorted(slices.Values(nonVoters))
 	r.topology.selectUplinks()
+	r.topology.selectBodySource()
 }
 
 // SetPendingVoters replaces the list of the voters whose promotion has no certificate yet, in any order. Their messages

@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"slices"
@@ -128,8 +129,8 @@ func TestNonVotersAreReachedAfterTheirLinksFail(t *testing.T) {
 }
 
 // The voters have the first indexes, as after `cluster init`.
-func TestVotersShareTheBlocksOfNonVoters(t *testing.T) {
-	const blockBytes, leader = 20_000, 1
+func TestNonVotersShareTheBlocks(t *testing.T) {
+	const blockBytes, leader, maxNonVoterCopyCount = 20_000, 1, 12
 	for _, size := range []struct{ voterCount, nonVoterCount int }{{4, 4}, {4, 12}, {4, 56}, {12, 48}, {56, 4}, {60, 60}, {4, 196}, {60, 940}, {4, 996}} {
 		t.Run(fmt.Sprint(size.voterCount, "+", size.nonVoterCount), func(t *testing.T) {
 			t.Parallel()
@@ -150,14 +151,79 @@ func TestVotersShareTheBlocksOfNonVoters(t *testing.T) {
 			if len(acknowledged) != len(r.Replicas)-1 {
 				t.Fatalf("%d acknowledgements, expected %d", len(acknowledged), len(r.Replicas)-1)
 			}
-			maxCopyCount := size.nonVoterCount/(size.voterCount-1) + 2*int(math.Ceil(math.Sqrt(float64(len(r.Replicas)))))
-			if actual := slices.Max(copyCounts); actual > maxCopyCount {
-				t.Errorf("a replica sent %d copies, expected at most %d: an equal share, and one for each link of the grid", actual, maxCopyCount)
+			maxCopyCount := min(size.voterCount+4, 2*int(math.Ceil(math.Sqrt(float64(len(r.Replicas))))+1))
+			if actual := slices.Max(copyCounts[:size.voterCount]); actual > maxCopyCount {
+				t.Errorf("a voter sent %d copies, expected at most %d: about one for each voter that it has a link to", actual, maxCopyCount)
 			}
-			if actual := slices.Max(copyCounts[size.voterCount:]); actual > 0 {
-				t.Errorf("a non-voter sent %d copies, expected 0", actual)
+			if actual := slices.Max(copyCounts[size.voterCount:]); actual > maxNonVoterCopyCount {
+				t.Errorf("a non-voter sent %d copies, expected at most %d", actual, maxNonVoterCopyCount)
 			}
-			t.Logf("copies: leader %d, busiest voter %d; last acknowledgement after %v", copyCounts[leader], slices.Max(copyCounts), duration)
+			t.Logf("copies: leader %d, busiest voter %d, busiest non-voter %d; last acknowledgement after %v",
+				copyCounts[leader], slices.Max(copyCounts[:size.voterCount]), slices.Max(copyCounts[size.voterCount:]), duration)
+		})
+	}
+}
+
+// Replica 4 is the source of the rest of its row, and replica 8 that of its row and of the first of each later row.
+func TestFaultyBodySourceIsBypassed(t *testing.T) {
+	const voterCount, nonVoterCount, leader, faulty, blockBytes = 4, 56, 1, 8, 1000
+	for name, alterBody := range map[string]func(packet *relay.Packet) (isLost bool){
+		"withholds bodies": func(*relay.Packet) bool { return true },
+		"alters bodies": func(packet *relay.Packet) bool {
+			packet.Segments[1] = bytes.Repeat([]byte{0xff}, len(packet.Segments[1]))
+			return false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReplication(t, voterCount+nonVoterCount, 1)
+			r.ColdDelay = 0
+			setNonVoters(r.Network, listIndexes(voterCount, nonVoterCount)...)
+			for range 10 {
+				r.replicateBlock(leader, blockBytes)
+			}
+			var isFaulty bool
+			var faultCount, voterCopyCount int
+			r.IsLost = func(from uint32, packet *relay.Packet) bool {
+				if from < voterCount {
+					voterCopyCount += len(packet.Segments) - 1
+				}
+				if !isFaulty || from != faulty || len(packet.Segments) == 1 {
+					return false
+				}
+				faultCount++
+				return alterBody(packet)
+			}
+			countVoterCopies := func() int {
+				voterCopyCount = 0
+				r.expectReplication(leader, 0, nil)
+				return voterCopyCount
+			}
+			steadyCount := countVoterCopies()
+
+			isFaulty = true
+			block, receivedCount := bytes.Repeat([]byte{1}, blockBytes), 0
+			r.Deliver = func(message relay.Message) {
+				if bytes.Equal(message.Bodies[0], block) {
+					receivedCount++
+				}
+			}
+			r.Send(leader, relay.Message{To: relay.Everyone, IsBroadcast: true, Bodies: [][]byte{block}})
+			r.RunFor(bypassTimeout)
+			if receivedCount != len(r.Replicas)-1 || faultCount == 0 {
+				t.Fatalf("%d replicas have the block after %d faults, expected %d and some", receivedCount, faultCount, len(r.Replicas)-1)
+			}
+			r.RunFor(bypassTimeout)
+			if actual := countVoterCopies(); actual != steadyCount+faultCount {
+				t.Errorf("the voters sent %d copies, expected %d and one for each of the source's %d children", actual, steadyCount, faultCount)
+			}
+
+			isFaulty = false
+			for range 160 {
+				r.expectReplication(leader, 0, nil)
+			}
+			if actual := countVoterCopies(); actual != steadyCount {
+				t.Errorf("the voters sent %d copies 32 s after the fault, expected %d", actual, steadyCount)
+			}
 		})
 	}
 }

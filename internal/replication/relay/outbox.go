@@ -12,9 +12,12 @@ const targetPacketBytes = 1 << 20
 
 // content is the part of a message that is the same for all its senders and receivers.
 type content struct {
-	channel       Channel
-	bulk          bool
-	urgent        bool
+	channel     Channel
+	bulk        bool
+	urgent      bool
+	isBroadcast bool
+	// needsRowRelay means that this replica passes the broadcast along its section of the column, and leaves its row to another.
+	needsRowRelay bool
 	hopCount      uint8
 	roundTrip     time.Duration
 	pathRoundTrip time.Duration
@@ -31,7 +34,8 @@ func (c *content) computeChecksum() {
 }
 
 func (c *content) equals(other *content) bool {
-	return c.channel == other.channel && c.urgent == other.urgent && bytes.Equal(c.payload, other.payload) && slices.Equal(c.bodies, other.bodies)
+	return c.channel == other.channel && c.urgent == other.urgent && c.isBroadcast == other.isBroadcast &&
+		bytes.Equal(c.payload, other.payload) && slices.Equal(c.bodies, other.bodies)
 }
 
 // group is an envelope under construction.
@@ -123,10 +127,10 @@ func (o *outbox) emitPackets(hasSections bool, emit func(*wirePacket)) {
 		slices.Sort(g.from)
 		slices.Sort(g.to)
 		encoded := envelope{
-			channel: g.channel, urgent: g.urgent, hopCount: g.hopCount, roundTrip: g.roundTrip, pathRoundTrip: min(g.pathRoundTrip, maxRoundTrip),
+			channel: g.channel, urgent: g.urgent, isBroadcast: g.isBroadcast, hopCount: g.hopCount, roundTrip: g.roundTrip, pathRoundTrip: min(g.pathRoundTrip, maxRoundTrip),
 			from: g.from, to: g.to, payload: g.payload,
 		}
-		omitsBodies := hasSections && g.urgent && g.hopCount == 0
+		omitsBodies := hasSections && g.urgent && g.hopCount == 0 || g.isBroadcast && o.link.status.hasBodySource
 		for _, b := range g.bodies {
 			encoded.hashes = append(encoded.hashes, b.hash)
 			// A peer whose link is down gets only the hash. It fetches the body if it is alive.

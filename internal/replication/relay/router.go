@@ -85,7 +85,10 @@ func (r *Router) Send(now time.Time, messages ...Message) error {
 			failures = append(failures, fmt.Errorf("message to replica %d has %d bytes, expected at most %d", message.To, size, MaxMessageBytes))
 			continue
 		}
-		outgoing := content{channel: message.Channel, bulk: message.Bulk || len(message.Bodies) > 0, urgent: message.Urgent, roundTrip: pause, payload: message.Payload}
+		outgoing := content{
+			channel: message.Channel, bulk: message.Bulk || len(message.Bodies) > 0, urgent: message.Urgent, isBroadcast: message.IsBroadcast,
+			roundTrip: pause, payload: message.Payload,
+		}
 		for _, data := range message.Bodies {
 			outgoing.bodies = append(outgoing.bodies, r.cache.intern(now, data))
 		}
@@ -115,9 +118,11 @@ func (r *Router) Receive(now time.Time, peer uint32, bulk bool, data []byte) err
 	r.topology.recordPacket(now, peer, packet)
 	l := r.topology.findLink(peer)
 	for _, data := range packet.bodies {
-		if received := r.cache.intern(now, data); l != nil {
+		received := r.cache.intern(now, data)
+		if l != nil {
 			received.markHeld(l)
 		}
+		r.answerDeferredFetches(now, received.hash)
 	}
 	if l != nil {
 		r.answerFetches(now, l, packet.fetches)
@@ -182,7 +187,7 @@ func (r *Router) Flush(now time.Time) Output {
 			output.Deadline = getEarlier(output.Deadline, box.deadline)
 			return false
 		}
-		box.emitPackets(r.topology.grid.sectionLength < r.topology.grid.width, func(packet *wirePacket) {
+		box.emitPackets(r.topology.grid.hasSections(), func(packet *wirePacket) {
 			if !box.bulk {
 				packet.status = r.topology.takeStatus(now, box.link, statusAdvance)
 			}
@@ -209,7 +214,10 @@ func (r *Router) Flush(now time.Time) Output {
 func (r *Router) routeArrival(now time.Time, a *arrival) {
 	relayed := content{
 		channel: a.channel, bulk: a.bulk, urgent: a.urgent, hopCount: min(a.hopCount, maxHops) + 1, roundTrip: a.roundTrip,
-		payload: a.payload, bodies: a.bodies,
+		isBroadcast: a.isBroadcast, payload: a.payload, bodies: a.bodies,
+	}
+	if g := &r.topology.grid; a.isBroadcast && g.hasSections() {
+		relayed.needsRowRelay = g.getColumnSection(a.peer) != g.getColumnSection(r.topology.self)
 	}
 	relayed.computeChecksum()
 	deadline := now
@@ -237,7 +245,7 @@ func (r *Router) getWriteDelay(channel Channel) time.Duration {
 		return 0
 	}
 	delay := writeDelayPerColumn * time.Duration(r.topology.grid.width)
-	if r.topology.grid.sectionLength < r.topology.grid.width {
+	if r.topology.grid.hasSections() {
 		return delay / 2 // There are twice as many hops.
 	}
 	return delay
@@ -267,10 +275,15 @@ func (r *Router) selectRoute(now time.Time, to uint32, message *content) (route 
 		return r.topology.findRouteToNonVoter(now, to, message.hopCount > 0)
 	case message.urgent:
 		route, _ = r.topology.findRoute(now, to)
-	case message.hopCount == 0 && message.bulk:
+	case message.hopCount == 0 && message.isBroadcast:
+		route = r.topology.findBroadcastRoute(now, to)
+	case message.hopCount == 0 && message.bulk || message.needsRowRelay:
 		route = r.topology.findBulkRoute(now, to)
 	default:
 		route, _ = r.topology.findTreeRoute(now, to)
+	}
+	if message.channel == ChannelWrites && message.bulk && message.hopCount <= maxCollectingHops {
+		route = r.topology.findCollectingRoute(route, to)
 	}
 	return r.topology.avoidNonVoter(now, route, to)
 }

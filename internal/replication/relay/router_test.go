@@ -49,7 +49,7 @@ func (r *replication) replicateBlock(leader uint32, size int) (acknowledged []ui
 	}
 	for follower := range uint32(len(r.Replicas)) {
 		if follower != leader {
-			r.Send(leader, relay.Message{To: follower, Payload: index, Bodies: [][]byte{block}})
+			r.Send(leader, relay.Message{To: follower, IsBroadcast: true, Payload: index, Bodies: [][]byte{block}})
 		}
 	}
 	r.RunFor(200 * time.Millisecond)
@@ -129,7 +129,7 @@ func TestLeaderTrafficGrowsWithSquareRoot(t *testing.T) {
 // Replicas 31 and 999 are in the short last section of a row, and in the incomplete last row.
 func TestWideGridHasNarrowTrees(t *testing.T) {
 	t.Parallel()
-	const count, blockBytes, maxCopies = 1000, 20_000, 16
+	const count, blockBytes, maxCopies, maxLeaderCopies = 1000, 20_000, 16, 4
 	r := newReplication(t, count, 11)
 	for _, leader := range []uint32{31, 530, 999} {
 		for _, replica := range r.Replicas {
@@ -142,6 +142,9 @@ func TestWideGridHasNarrowTrees(t *testing.T) {
 			if copyCount := replica.Traffic.SentBytes / blockBytes; copyCount > maxCopies {
 				t.Errorf("replica %d sent %d copies of a block of leader %d, expected at most %d", id, copyCount, leader, maxCopies)
 			}
+		}
+		if copyCount := r.Replicas[leader].Traffic.SentBytes / blockBytes; copyCount > maxLeaderCopies {
+			t.Errorf("leader %d sent %d copies of a block, expected at most %d", leader, copyCount, maxLeaderCopies)
 		}
 	}
 }
@@ -415,5 +418,61 @@ func TestNewLeaderOfAWideGridSendsOnlyTheBodiesThatPeersLack(t *testing.T) {
 		if copyCount := r.Replicas[leader].Traffic.SentBytes / blockBytes; deliveredCount != count-1 || isKnown && copyCount > 0 {
 			t.Errorf("isKnown %t: %d copies reached %d replicas, expected %d replicas and no copy of a known block", isKnown, copyCount, deliveredCount, count-1)
 		}
+	}
+}
+
+// Replicas 2, 3 and 4 are the gateways of leader 1, and replicas 0 and 5 are the rest of its section.
+func TestFailedGatewayLeavesAMajorityAndIsBypassed(t *testing.T) {
+	t.Parallel()
+	const count, leader = 626, 1
+	r := newReplication(t, count, 1)
+	r.ColdDelay = 0
+	r.expectReplication(leader, 0, nil)
+	r.Stop(3)
+	if acknowledged, _ := r.replicateBlock(leader, 1000); len(acknowledged) < count/2 || len(acknowledged) > count*3/4 {
+		t.Errorf("%d acknowledgements right after the failure, expected %d to %d", len(acknowledged), count/2, count*3/4)
+	}
+	r.expectReplication(leader, bypassTimeout, nil)
+	for _, failed := range []uint32{0, 2, 4, 5} {
+		r.Stop(failed)
+	}
+	r.expectReplication(leader, 2*bypassTimeout, nil)
+}
+
+// The sections have 4 cells, and the leader's is 52 to 55.
+func TestWritesReachTheLeaderThroughItsSection(t *testing.T) {
+	t.Parallel()
+	const count, leader = 256, 53
+	network := relaytest.New(t, count, 1)
+	var lastHops []uint32
+	network.IsLost = func(from uint32, packet *relay.Packet) bool {
+		if packet.Bulk && packet.To == leader && !slices.Contains(lastHops, from) {
+			lastHops = append(lastHops, from)
+		}
+		return false
+	}
+	forwardFromAll := func() (lostCount int) {
+		network.Deliver = func(relay.Message) { lostCount-- }
+		for id, replica := range network.Replicas {
+			if id != leader && replica.Router != nil {
+				network.Send(uint32(id), relay.Message{To: leader, Channel: relay.ChannelWrites, Bulk: true, Payload: []byte("write")})
+				lostCount++
+			}
+		}
+		network.RunFor(200 * time.Millisecond)
+		return lostCount
+	}
+	lostCount := forwardFromAll()
+	if slices.Sort(lastHops); lostCount != 0 || !slices.Equal(lastHops, []uint32{52, 54, 55}) {
+		t.Errorf("%d writes are lost and the last hops are %v, expected 0 and the leader's section", lostCount, lastHops)
+	}
+	for _, failed := range []uint32{52, 54, 55} {
+		network.Stop(failed)
+	}
+	for range 2 * bypassTimeout / (200 * time.Millisecond) {
+		lostCount = forwardFromAll()
+	}
+	if lostCount != 0 {
+		t.Errorf("%d writes are lost 2 s after the failure of that section, expected 0", lostCount)
 	}
 }

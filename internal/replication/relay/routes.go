@@ -210,7 +210,7 @@ func computeScore(key int, peer uint32) uint64 {
 func (t *topology) findTreeRoute(now time.Time, destination uint32) (*link, tier) {
 	route, links := t.findRoute(now, destination)
 	// On a detour, the entry of the section might choose another path, and so form a loop.
-	if route == nil || t.grid.sectionLength == t.grid.width || !route.inGrid || t.grid.getRow(route.peer) != t.grid.getRow(destination) ||
+	if route == nil || !t.grid.hasSections() || !route.inGrid || t.grid.getRow(route.peer) != t.grid.getRow(destination) ||
 		(route.peer != destination && (t.grid.areNeighbors(t.self, destination) || !route.leadsTo(tierUp, destination))) {
 		return route, links
 	}
@@ -221,8 +221,8 @@ func (t *topology) findTreeRoute(now time.Time, destination uint32) (*link, tier
 	return route, links
 }
 
-// findBulkRoute is findTreeRoute for the bulk messages that this replica originates. One member of its
-// own row relays them to the others, which halves the copies of a body that a leader sends.
+// findBulkRoute is findTreeRoute for the bulk messages that this replica originates, or also sends along its column.
+// One member of its own row relays them to the others, which halves the copies of a body that this replica sends.
 func (t *topology) findBulkRoute(now time.Time, destination uint32) *link {
 	route, links := t.findTreeRoute(now, destination)
 	row := t.grid.getRow(t.self)

@@ -20,12 +20,14 @@ const (
 	flagHearsReceiver
 	flagNeedsLink
 	flagIsMonitored
+	flagHasBodySource
 )
 
 // The flags of an envelope.
 const (
 	flagUrgent = 1 << iota
 	flagHasPathRoundTrip
+	flagIsBroadcast
 )
 
 // maxPacketReplicas bounds the replica indexes in one packet, because a short run encodes many.
@@ -52,6 +54,8 @@ type linkStatus struct {
 	needsLink bool
 	// isMonitored asks the receiver for its status at once, and then every statusInterval.
 	isMonitored bool
+	// hasBodySource asks the receiver to omit the bodies of broadcasts.
+	hasBodySource bool
 	// width is the sender's grid width, without which the row distances of reach have no meaning.
 	width uint32
 	reach [tierCount]reach
@@ -64,9 +68,10 @@ type linkStatus struct {
 // envelope stands for one message for each pair of a sender in from and a receiver in to. One of
 // the two lists has a single element.
 type envelope struct {
-	channel  Channel
-	urgent   bool
-	hopCount uint8
+	channel     Channel
+	urgent      bool
+	isBroadcast bool
+	hopCount    uint8
 	// roundTrip and pathRoundTrip are those of a Message, for the links so far and up to maxRoundTrip.
 	roundTrip, pathRoundTrip time.Duration
 	from, to                 []uint32
@@ -99,6 +104,9 @@ func (p *wirePacket) encode() [][]byte {
 		if status.isMonitored {
 			head[0] |= flagIsMonitored
 		}
+		if status.hasBodySource {
+			head[0] |= flagHasBodySource
+		}
 		for _, value := range []uint64{uint64(status.width), uint64(status.timestamp), uint64(status.echo.timestamp), status.echo.heldMilliseconds} {
 			head = binary.AppendUvarint(head, value)
 		}
@@ -113,6 +121,9 @@ func (p *wirePacket) encode() [][]byte {
 		var flags byte
 		if envelope.urgent {
 			flags |= flagUrgent
+		}
+		if envelope.isBroadcast {
+			flags |= flagIsBroadcast
 		}
 		if envelope.pathRoundTrip > 0 {
 			flags |= flagHasPathRoundTrip
@@ -172,13 +183,14 @@ func decodePacket(data []byte) (*wirePacket, error) {
 	packet := new(wirePacket)
 	switch flags := reader.ReadUint8(); {
 	case flags == 0:
-	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink|flagIsMonitored:
+	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink|flagIsMonitored|flagHasBodySource:
 		reader.Failf("packet has unknown flags %#x", flags)
 	default:
 		packet.status = &linkStatus{
 			hearsReceiver: flags&flagHearsReceiver != 0,
 			needsLink:     flags&flagNeedsLink != 0,
 			isMonitored:   flags&flagIsMonitored != 0,
+			hasBodySource: flags&flagHasBodySource != 0,
 			width:         uint32(reader.ReadCount("grid width", MaxPeerID)),
 			timestamp:     timestamp(reader.ReadUvarint()),
 			echo:          echo{timestamp(reader.ReadUvarint()), reader.ReadUvarint()},
@@ -208,8 +220,9 @@ func (r *packetReader) readRoundTrip() time.Duration {
 
 func (r *packetReader) readEnvelope() envelope {
 	result := envelope{channel: Channel(r.ReadUint8())}
-	flags := r.ReadCount("envelope flags", flagUrgent|flagHasPathRoundTrip)
+	flags := r.ReadCount("envelope flags", flagUrgent|flagHasPathRoundTrip|flagIsBroadcast)
 	result.urgent = flags&flagUrgent != 0
+	result.isBroadcast = flags&flagIsBroadcast != 0
 	result.hopCount = r.ReadUint8()
 	result.roundTrip = r.readRoundTrip()
 	if flags&flagHasPathRoundTrip != 0 {

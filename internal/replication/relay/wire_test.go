@@ -14,10 +14,10 @@ func FuzzPacket(f *testing.F) {
 	hashes := []bodyHash{sha256.Sum256([]byte("block"))}
 	for _, packet := range []wirePacket{
 		{status: &linkStatus{
-			hearsReceiver: true, needsLink: true, slowedPeers: []uint32{2, 9}, isMonitored: true, width: 4, timestamp: 7, echo: echo{1, 300},
+			hearsReceiver: true, needsLink: true, slowedPeers: []uint32{2, 9}, isMonitored: true, hasBodySource: true, width: 4, timestamp: 7, echo: echo{1, 300},
 			reach: [tierCount]reach{{[]uint32{0, 3, 5}, []byte{0, 1, 2}}, {[]uint32{0, 2, 3, 5, 9}, []byte{0, 1, 1}}},
 		}},
-		{envelopes: []envelope{{from: []uint32{1}, to: []uint32{0, 2, 3, 9}, payload: []byte("append"), hashes: hashes}}, bodies: [][]byte{[]byte("block")}},
+		{envelopes: []envelope{{isBroadcast: true, from: []uint32{1}, to: []uint32{0, 2, 3, 9}, payload: []byte("append"), hashes: hashes}}, bodies: [][]byte{[]byte("block")}},
 		{fetches: hashes, envelopes: []envelope{{hopCount: 1, from: []uint32{1, 5, 9}, to: []uint32{2}}}},
 	} {
 		f.Add(slices.Concat(packet.encode()...), true)

@@ -126,6 +126,12 @@ type machine struct {
 	downlinkBusyUntil time.Duration
 	// packetCount counts the packets that it has sent and received, and sentBytes the bytes of the former.
 	packetCount, sentBytes int
+	// bodyBytes is the part of sentBytes that is blocks.
+	bodyBytes int
+	// receivedBulkCount is the part of packetCount that a leader has for forwarded writes.
+	receivedBulkCount int
+	// meter, if not nil, measures the work of its process.
+	meter *costMeter
 	// budgetBytes counts its messages in the simulated second budgetSecond.
 	budgetSecond time.Duration
 	budgetBytes  int
@@ -237,7 +243,11 @@ func (c *cluster) sendPacket(sender *machine, packet relay.Packet) {
 	}
 	sender.packetCount++
 	sender.sentBytes += len(data)
+	sender.bodyBytes += len(data) - len(packet.Segments[0])
 	c.machines[packet.To].packetCount++
+	if packet.Bulk {
+		c.machines[packet.To].receivedBulkCount++
+	}
 	c.chargeBudget(sender, packet)
 	departure := c.now
 	if packet.Bulk && c.bandwidth > 0 {

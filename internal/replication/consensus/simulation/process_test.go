@@ -187,6 +187,9 @@ func (p *process) handleInput(cores inputSet, run func()) {
 	case p.isPaused:
 		p.deferred = append(p.deferred, func() { p.handleInput(cores, run) })
 	default:
+		if meter := p.machine.meter; meter != nil {
+			defer meter.startTimer()()
+		}
 		p.inputs |= cores
 		run()
 		for p.flush(); p.inputs != 0 && p.isRunning() && p.cluster.violation == nil; {
@@ -259,7 +262,7 @@ func (p *process) flushRouter(now time.Time) {
 		case message.Channel == relay.ChannelConsensus:
 			p.inputs |= inputConsensus
 			p.cluster.check(p.core.Receive(p.readClocks(), message))
-		case message.IsFromNonVoter:
+		case message.IsFromNonVoter || message.Channel != relay.ChannelCertifier:
 		case p.certifier != nil:
 			p.inputs |= inputCertifier
 			p.certifier.Receive(now, message)
@@ -367,6 +370,10 @@ func (p *process) flushCertifier() {
 	}
 	if verified := output.QuorumCertificate; verified != nil {
 		p.pacer.addCertificate(verified.Header.Timestamp)
+		if meter := p.machine.meter; meter != nil {
+			meter.certificateDelay += time.Duration(c.getTrueWall()-verified.Header.Timestamp) * time.Microsecond
+			meter.certificateCount++
+		}
 	}
 	p.certifierDeadline = output.Deadline
 }
