@@ -67,6 +67,8 @@ The evictor now wakes the cleaner only after a sixteenth of the allowed garbage 
 
 ## Open
 
+The limit is now [chosen for each tree](cache-admission.md), and starts at 256 entries.
+
 - **A merge returns little memory to the kernel until a restart.** The remaining inner nodes are scattered over the chunks of small blocks. In the run above, the heap kept 226 MiB for a cache of 154, and the process 415 MB for a setting of 403. After a restart it had 370 to 387.
 - A checkpoint keeps the old stubs of an unchanged subtree until their segments are cleaned, so a restart repeats a part of the merge: about a third of it in that run.
 - **An overload with little room sustains itself.** With 154 MiB of cache and 2,000 writes/s offered, the reserve stayed at its bound, leaves kept 6 to 37 MiB, a third of the loads were not cached, and a write took 10 to 13 reads.

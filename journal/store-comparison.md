@@ -83,7 +83,7 @@ for 20 s of warm-up and 25 s, so no cleaner was in its steady state. These sizes
 | `old-deletions` | 2,825; 4,424 | 1.6 | All | 92; 37 | 0; 4,235 |
 | `large-profiles` | 164; **10** | 0.06 | 2,478; **3** | 4,489; 10,000 | 2,776; **58,275** |
 
-**`large-profiles` collapses.** The replica took 7.1 cores, wrote 330 to 670 KB for each write, and reached 690 MB against a setting of 640. It was not traced. The state has 1 KB a document, so
+**`large-profiles` collapses.** The replica took 7.1 cores, wrote 330 to 670 KB for each write, and reached 690 MB against a setting of 640. It was [traced later](cache-admission.md). The state has 1 KB a document, so
 the likely cause is the [leaf limit](index-size.md): leaves of 32 KiB for each miss, and a merger that rewrites them under load. The node store's other runs took 5.3 to 6.6 cores, and b1789b7 still had the gate that reopened.
 
 So the node store does not yet win on every workload, and no workload has the target of 2.5 times. The page store stays, behind the build tag `pagestore`.

@@ -18,7 +18,7 @@ const (
 // ReadScheduler gives queries priority at the disk. A saturated disk delays each read in proportion to all reads in progress, and
 // has no priorities of its own. It also divides its rate in proportion to them. So each read of a query lowers the limit of the
 // other reads. While queries need little of the disk, the others keep the deep queue that hides its latency.
-// See journal/node-cache.md. The zero value is ready for use.
+// See journal/cache-admission.md. The zero value is ready for use.
 type ReadScheduler struct {
 	mutex sync.Mutex
 	// queryCount counts the reads of queries in progress, and readCount the others.

@@ -97,6 +97,7 @@ func (c *cache) recordCommit(now time.Time, replacedBytes, turnoverBytes int64) 
 
 // isCongested reports whether so much memory waits for old snapshots that the cache should take fewer leaves. Each one that it takes
 // evicts another, whose memory is free only some blocks later. So caching every miss can leave no memory for the leaves in use.
+// See journal/cache-admission.md.
 func (c *cache) isCongested() bool {
 	return c.retiredBytes.Load() > (c.getMaxUsedBytes()-c.indexBytes.Load())/4
 }
