@@ -42,3 +42,27 @@ Blocks were first to be named by their first height and created only if absent, 
 
 A replica keeps only its newest certificates, so the archive has one for each interval. Headers form a hash chain, which lets a later certificate cover an earlier header, but only after the blocks between them have executed.
 Executing on and going back would need the store to hold two checkpoints. The restore runs twice instead, and shares the first run with the search for takedowns.
+
+## Results
+
+[The manual](../docs/archive.md#costs) has the sizes. After 1% of the documents changed, a snapshot wrote 5% of the first at both sizes, and the blocks were 1.2% of it.
+
+**The bytes that a snapshot reads follow the change only while it is small.** One change touches a subtree of up to 8 MiB in each of its trees, which was 6 to 15 MB of reads, so 1,000 scattered ones read nearly all of 10 million documents. Finer units would need a stored digest for each
+group of leaves and ranged reads, and would still read everything at 1%. That was not built. A takedown likewise rewrites whole subtrees, about 3 to 5 MB each.
+
+CPU seconds of the command, with wall seconds in parentheses. Each is one run on 19 vCPUs of an Intel Xeon at a load average near 100, so the wall times say little.
+
+| | 865,000 documents | 9.9 million documents |
+|---|--:|--:|
+| `backup` to a file | 3.7 (2.3) | 40 (35) |
+| First snapshot, which also compresses | 8.7 (3.7) | 96 (52) |
+| Snapshot after 10 changes | 2.8 (1.1) | 5.2 (2.0) |
+| Snapshot after 1% changed | 4.6 (2.2) | 48 (23) |
+| `archive blocks` after 1% changed | 0.1 (0.1) | 0.5 (0.6) |
+| Restore of the newest snapshot | 6.2 (2.3) | 76 (23) |
+| Restore to a height without a certificate near the end of the 1%, before a later snapshot with takedowns: three runs | 23 (9.5) | 283 (114) |
+
+## The S3 library
+
+minio-go adds 1.6 MB to a binary of 43.6 MB, and eleven modules. Only `cmd/proofjoin` and the tools import it, and CI checks that the Go SDK does not. Amazon's SDK was not tried.
+The tests use SeaweedFS, which installs in seconds, where the Versity gateway has to be compiled. The gateway passed one run by hand, with killed and concurrent writers.

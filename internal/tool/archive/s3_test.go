@@ -3,6 +3,7 @@ package archive_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"net"
@@ -30,7 +31,12 @@ const (
 	s3Region   = "us-east-1"
 )
 
+// TestMain runs all tests at once, because they mostly wait: for blocks, and for about 15 s for the S3 server's first write.
 func TestMain(m *testing.M) {
+	const parallelTestCount = "16"
+	if err := flag.Set("test.parallel", parallelTestCount); err != nil {
+		panic(err)
+	}
 	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": s3KeyID, "AWS_SECRET_ACCESS_KEY": s3Secret, "AWS_SESSION_TOKEN": ""} {
 		if err := os.Setenv(name, value); err != nil {
 			panic(err)
@@ -56,13 +62,13 @@ func startS3Server(t *testing.T) (address string) {
 		"-filer.localSocket=" + filepath.Join(directory, "filer"), "-s3.localSocket=" + filepath.Join(directory, "s3"),
 	}
 	var listeners []net.Listener
-	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
+	for _, flagName := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		requireNoError(t, err)
 		listeners, address = append(listeners, listener), listener.Addr().String()
 		port := listener.Addr().(*net.TCPAddr).Port
-		arguments = append(arguments, fmt.Sprintf("-%s=%d", flag, port))
-		if service, isGRPC := strings.CutSuffix(flag, ".port.grpc"); isGRPC {
+		arguments = append(arguments, fmt.Sprintf("-%s=%d", flagName, port))
+		if service, isGRPC := strings.CutSuffix(flagName, ".port.grpc"); isGRPC {
 			t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, port)) }) // No flag moves it.
 		}
 	}
