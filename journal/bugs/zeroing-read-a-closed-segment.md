@@ -9,3 +9,10 @@ No answer was at risk, because each load checks its record against the stub. But
 **Fix.** `zeroRecords` takes a reference to the segment, as the scrubber does, and skips one that is removed already. The cleaner's lock would not do: the number can be reused before the phase starts.
 
 **Test.** `TestZeroingKeepsItsSegmentOpen` removes and releases the segment during that read.
+
+## The same list failed a purge
+
+`TestConcurrentFaults` once failed with "the checkpoint uses the record at offset 4660 of segment 6, expected it to be dead". The purge's last check compared bare locations. If the cleaner had released a segment with dead records,
+and a later one with its number had a live record at the same offset, that check failed the purge, which then had to start again. Nothing wrong was zeroed, because `ZeroRecords` goes by the file.
+
+Now the check holds the same reference, and omits removed segments. `TestPurgeIgnoresDeadRecordsOfARemovedSegment` moves a leaf until it has its first location again.

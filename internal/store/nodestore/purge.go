@@ -228,6 +228,11 @@ func (p *purge) planErasure(searched segment.Info, dead []segment.Record) {
 func (p *purge) replaceIndex(ctx context.Context) error {
 	isDead := map[segment.Location]bool{}
 	for _, records := range p.deadRecords {
+		release := p.store.segments.RetainSegment(records[0])
+		if release == nil {
+			continue // Its locations may be those of live records in a later segment.
+		}
+		defer release()
 		for _, record := range records {
 			isDead[record.Location] = true
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
 // newZeroingFixture returns a store whose next purge of secret zeroes a record between live ones. inject precedes each operation on its files.
@@ -110,4 +111,30 @@ func TestZeroingKeepsItsSegmentOpen(t *testing.T) {
 	if actual := f.GetStatistics().DiskBytes; actual >= retainedBytes {
 		t.Errorf("DiskBytes is %d after zeroRecords, expected less than the %d during its read", actual, retainedBytes)
 	}
+}
+
+// Between two passes of a purge, a segment with dead records may be released, and its number given to one with live records.
+func TestPurgeIgnoresDeadRecordsOfARemovedSegment(t *testing.T) {
+	t.Parallel()
+	f := newDocumentFixture(t, engine.Options{FS: vfs.NewMem()}, 1, true)
+	f.stopBackground()
+	f.workers.Wait()
+	getLocation := func() segment.Location { return f.Latest().trees["counted"].getRoot().GetStub().GetLocation() }
+	requireNoError(t, f.segments.Seal())
+	fingerprints, _ := listSearchedFingerprints(newDocumentScope(f.getDocument(0)))
+	records, err := f.segments.FindRecords(getLocation().GetSegment(), fingerprints)
+	requireNoError(t, err)
+	for range 2 {
+		requireNoError(t, errors.Join(f.segments.Seal(), f.cleaner.cleanSegments(t.Context(), f.cleaner.listCandidates())))
+		f.save(nil)
+		expireHistory(t, f.Store)
+		f.cleaner.releaseExpired()
+	}
+	if getLocation() != records[0].Location {
+		t.Fatalf("the leaf is at %v after two moves, expected its first location %v", getLocation(), records[0].Location)
+	}
+	f.save(nil)
+	p := purge{store: f.Store, cleaner: &f.cleaner, deadRecords: [][]segment.Record{records}}
+	requireNoError(t, errors.Join(p.replaceIndex(t.Context()), f.zeroRecords(t.Context(), records, f.Latest().version)))
+	checkScans(t, f.Latest(), f.expected)
 }
