@@ -182,10 +182,10 @@ func (s *Session) readChangeProof(ctx context.Context, request *changes.Request)
 	}
 }
 
-// needsLowerLimit reports whether err refuses request as too large, and its limit can be lowered.
+// needsLowerLimit reports whether err refuses request as too large, and its window or its limit can be lowered.
 func needsLowerLimit(err error, request *changes.Request) bool {
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
-	return isRefusal && refusal.Code == api.TooLarge && request.Limit != 1
+	return isRefusal && refusal.Code == api.TooLarge && (request.Window > 0 || request.Limit != 1)
 }
 
 func (c *Client) newChangePage(result *Result) (*ChangePage, error) {
@@ -224,7 +224,7 @@ func adaptChangeWindow(window int, hasMore bool, duration, timeout time.Duration
 
 // FollowChanges yields the consecutive pages of query, and waits for each new change without polling. While
 // nothing changes, it yields an empty page after each Options.MaxWait, whose Position is worth saving too.
-// It ends with the first error, which is that of ctx if that ends.
+// It ends with the first error, which is that of ctx if that ends. An enlarged page that times out is first requested again at the usual size.
 func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq2[*ChangePage, error] {
 	query.Collections = slices.Clone(query.Collections)
 	return func(yield func(*ChangePage, error) bool) {
@@ -232,11 +232,16 @@ func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq
 		for window := 1; ; {
 			start := time.Now()
 			page, err := s.readChanges(ctx, next, &window)
+			duration, timeout := time.Since(start), s.client.options.Timeout
+			if err != nil && window > 0 && duration > timeout/4 {
+				window = 0 // The link may carry only the smallest page in time.
+				continue
+			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			window = adaptChangeWindow(window, page.HasMore, time.Since(start), s.client.options.Timeout)
+			window = adaptChangeWindow(window, page.HasMore, duration, timeout)
 			height, hasMore, hasChanges := page.Height, page.HasMore, len(page.Changes) > 0
 			if next.After = page.Position; !yield(page, nil) {
 				return

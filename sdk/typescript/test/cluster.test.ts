@@ -1105,6 +1105,23 @@ test("a follower that is behind doubles its pages", async () => {
   assert.deepEqual(lengths, [2048, 2452]);
 });
 
+test("a follower whose enlarged page times out requests the smallest one", async () => {
+  const { height } = await adminSession.write(admin, [putProfile("narrow", "Narrow", "")]);
+  const dropEnlargedPages: Fetch = (url, init) => {
+    // The request ends with the flags, the limit and the number of collections.
+    const isEnlarged = url.includes("/v1/changes?") && init.body.at(-3) !== 0;
+    return isEnlarged ? new Promise(() => {}) : fetch(url, init);
+  };
+  const startTime = performance.now();
+  const pages = openClient({ fetch: dropEnlargedPages, timeoutMs: 3000 })
+    .createSession()
+    .followChanges({ after: height - 1 });
+  const { value } = await pages.next();
+  await pages.return();
+  assert.ok(value?.changes.some(({ document }) => document?.name === "Narrow"));
+  assert.ok(performance.now() - startTime > 2900, "the first request had no window, expected one");
+});
+
 test("the change stream has each change in order, and a watch reads only after a change", async () => {
   const writer = await createUser("streamer");
   const session = openClient().createSession();

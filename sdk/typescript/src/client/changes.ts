@@ -122,6 +122,13 @@ export class ChangeWindow {
     if (durationMs > timeoutMs / 4) this.size = Math.floor(this.size / 2);
     else if (hasMore && durationMs < timeoutMs / 8) this.size = Math.min(Math.max(2 * this.size, 1), MAX_WINDOW);
   }
+
+  /** Returns whether to request a failed page again, because the link may carry only the smallest page in time. */
+  addFailure(durationMs: number, timeoutMs: number): boolean {
+    if (this.size === 0 || durationMs <= timeoutMs / 4) return false;
+    this.size = 0;
+    return true;
+  }
 }
 
 export async function readChangePage(
@@ -161,7 +168,7 @@ export async function readChangePage(
   });
   // The entries that a page's lookups load from disk can be too large for the replicas, and the stream must still advance.
   return reading.catch((error: unknown) => {
-    if (attempt.isProven || limit === 1 || !hasErrorCode(error, "invalid_request")) throw error;
+    if (attempt.isProven || (limit === 1 && window.size === 0) || !hasErrorCode(error, "invalid_request")) throw error;
     if (window.size > 0) {
       window.size = 0;
       return readChangePage(reader, scope, clusterId, query, deadline);

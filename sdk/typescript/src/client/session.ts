@@ -235,12 +235,19 @@ export class Session implements Querier {
   private async *generatePages(query: ChangeQuery, options: CallOptions): AsyncGenerator<ChangePage, void> {
     const waiter = new ChangeWaiter(this.services.connection, undefined, query.collections);
     const window = new ChangeWindow(1);
+    const { timeoutMs } = this.services.connection.limits;
     for (let { after } = query; ;) {
       const startTime = performance.now();
-      const page = await ignoreAbort(this.readWindowOfChanges({ ...query, after }, options, window), options);
+      let page: ChangePage | undefined;
+      try {
+        page = await ignoreAbort(this.readWindowOfChanges({ ...query, after }, options, window), options);
+      } catch (error) {
+        if (window.addFailure(performance.now() - startTime, timeoutMs)) continue;
+        throw error;
+      }
       if (!page) return;
       const { height, hasMore } = page;
-      window.addPage(hasMore, performance.now() - startTime, this.services.connection.limits.timeoutMs);
+      window.addPage(hasMore, performance.now() - startTime, timeoutMs);
       const hasChanged = page.changes.length > 0;
       after = page.position;
       yield page;
