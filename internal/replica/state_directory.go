@@ -10,6 +10,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
@@ -49,7 +50,7 @@ func (r *Replica) openStore() (*openedStore, error) {
 }
 
 func (r *Replica) openStoreAt(path string) (*openedStore, error) {
-	opened, err := store.Open(path, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger, FetchSubtree: r.fetchSubtree})
+	opened, err := store.Open(path, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger, FetchSubtree: r.fetchSubtree, Schema: state.NewSchemaEntry()})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/replication/replaceable"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
@@ -21,7 +22,7 @@ const syncRetryDelay = 250 * time.Millisecond
 
 func (r *Replica) newFetcher() *statesync.Fetcher {
 	return &statesync.Fetcher{
-		Genesis: r.genesis, Logger: r.logger, StoreOptions: store.Options{CacheBytes: r.settings.GetCacheBytes(), FetchSubtree: r.fetchSubtree},
+		Genesis: r.genesis, Logger: r.logger, StoreOptions: store.Options{CacheBytes: r.settings.GetCacheBytes(), FetchSubtree: r.fetchSubtree, Schema: state.NewSchemaEntry()},
 		Call: func(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
 			return r.network.Call(ctx, peer, relay.ChannelSync, request)
 		},

@@ -49,6 +49,17 @@ func NewFingerprinter(current *catalog.Catalog) store.Fingerprinter {
 	return fingerprinter
 }
 
+// NewSchemaEntry returns the store.Options.Schema of every state.
+func NewSchemaEntry() *store.SchemaEntry {
+	return &store.SchemaEntry{TreeName: schema.Tree, Key: schema.TreeKey, NewFingerprinter: func(value trie.Value) store.Fingerprinter {
+		current, err := decodeCatalog(value)
+		if err != nil {
+			return nil // LoadCatalog reports the error once the store is open.
+		}
+		return NewFingerprinter(current)
+	}}
+}
+
 // expectsTakedowns reports whether c, or a record that it embeds, has takedown roles.
 func expectsTakedowns(c *schema.Collection) bool {
 	return len(c.TakedownRoles) > 0 || slices.ContainsFunc(c.Embedded, func(embedded *schema.Embedded) bool {

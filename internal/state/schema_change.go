@@ -8,6 +8,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // LoadCatalog parses the catalog that snapshot holds.
@@ -19,6 +20,10 @@ func LoadCatalog(snapshot *store.Snapshot) (*catalog.Catalog, error) {
 	if !found {
 		return nil, fmt.Errorf("the state has no tree %q", schema.Tree)
 	}
+	return decodeCatalog(value)
+}
+
+func decodeCatalog(value trie.Value) (*catalog.Catalog, error) {
 	public, err := schema.Parse(value.GetPart(0).Data)
 	if err != nil {
 		return nil, err

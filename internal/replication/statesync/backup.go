@@ -14,6 +14,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
@@ -137,7 +138,7 @@ func (r *BackupReader) GetMetadata() *checkpoint.Metadata { return r.offer.metad
 
 // Import verifies the rest of the backup, and writes it to a new store in directory.
 func (r *BackupReader) Import(ctx context.Context, directory string) error {
-	importer, err := r.offer.newImporter(directory, store.Options{})
+	importer, err := r.offer.newImporter(directory, store.Options{Schema: state.NewSchemaEntry()})
 	if err != nil {
 		return err
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	// EstimateTrees, unless nil, gives a loader the final sizes of all trees, as far as they are known when it starts one. It can then cut
 	// the leaves for CacheBytes, which saves the store a merge of them.
 	EstimateTrees func() []TreeSize
+	// Schema, unless nil, lets an import or a migration write fingerprints.
+	Schema *SchemaEntry
 
 	// The remaining fields are 0 outside tests, which get deep trees, many chunks and segments, and parallel updates from
 	// few entries. EngineLimits has the type that the engine defines for the sizes of its structures.

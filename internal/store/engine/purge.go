@@ -21,6 +21,13 @@ func ComputeFingerprint(key []byte) Fingerprint {
 // The functions are safe for concurrent use. An entry of any other tree may hold a copy of any document.
 type Fingerprinter map[string]func(destination []Fingerprint, key []byte, value trie.Value) []Fingerprint
 
+// SchemaEntry names the entry of a state from which its Fingerprinter follows.
+type SchemaEntry struct {
+	TreeName, Key string
+	// NewFingerprinter may return nil, and may retain value.
+	NewFingerprinter func(value trie.Value) Fingerprinter
+}
+
 // PurgeScope says which former entries a purge erases.
 type PurgeScope struct {
 	// Trees may have held copies of the documents that have Fingerprints.

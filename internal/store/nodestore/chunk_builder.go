@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/record"
@@ -37,6 +38,15 @@ func (b *chunkBuilder) writeChunk(difference *chunkDifference, chunk []byte) (pa
 		return nil, fmt.Errorf("%w: %w", engine.ErrInvalidChunk, err)
 	}
 	plan, newLeaves, start := difference.plan, b.newLeaves, 0
+	if schema := &b.importer.schema; schema.isSchemaTree(plan.TreeName) {
+		for _, leaf := range newLeaves {
+			for _, entry := range fragment.AppendEntries(nil, leaf) {
+				if err := schema.addEntry(entry.Key, entry.Value); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
 	for _, kept := range difference.keptPartitions {
 		if kept != nil {
 			partitions = append(partitions, kept...)

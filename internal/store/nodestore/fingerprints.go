@@ -1,6 +1,9 @@
 package nodestore
 
 import (
+	"slices"
+	"sync/atomic"
+
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -41,6 +44,33 @@ func listSearchedFingerprints(scope engine.PurgeScope) (fingerprints []segment.F
 		tags |= engine.GetTreeTag(name)
 	}
 	return append(fingerprints, scope.Fingerprints...), tags
+}
+
+// schemaReader derives the Fingerprinter of a state that is being copied from that state's engine.SchemaEntry, which may be nil.
+// It is safe for concurrent use.
+type schemaReader struct {
+	entry         *engine.SchemaEntry
+	fingerprinter atomic.Pointer[engine.Fingerprinter]
+}
+
+func (r *schemaReader) isSchemaTree(treeName string) bool {
+	return r.entry != nil && r.entry.TreeName == treeName
+}
+
+// addEntry takes an entry of the schema's tree, and never fails.
+func (r *schemaReader) addEntry(key []byte, value trie.Value) error {
+	if string(key) == r.entry.Key {
+		r.fingerprinter.Store(new(r.entry.NewFingerprinter(slices.Clone(value))))
+	}
+	return nil
+}
+
+// getFingerprinter returns nil until addEntry has had the schema.
+func (r *schemaReader) getFingerprinter() engine.Fingerprinter {
+	if current := r.fingerprinter.Load(); current != nil {
+		return *current
+	}
+	return nil
 }
 
 // versionedFingerprinter understands the entries of the snapshots from firstVersion on.

@@ -30,12 +30,15 @@ type Importer struct {
 	savedSegments  []segment.Info
 	reopenSegments func() (*segment.Set, error)
 	base           importBase
+	// schema reads the chunks with the indexes schemaChunks.
+	schema       schemaReader
+	schemaChunks []int
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
 	// results has the partitions of each of plans, or nil.
 	results [][]*indexlog.Partition
-	// needsWholeChunk is set for a plan whose narrowed request has failed, which a collision of fingerprints can cause.
+	// needsWholeChunk is set for a plan whose narrowed request has failed, which a collision of fingerprints can cause, and for schemaChunks.
 	needsWholeChunk []bool
 	// storedCount counts the results, and savedCount those of the last SaveProgress.
 	storedCount, savedCount int
@@ -72,6 +75,12 @@ func NewImporter(directory string, options engine.Options, root trie.Hash, manif
 		savedSegments: segments.ListSealed(), reopenSegments: func() (*segment.Set, error) { return openSegments(directory, options) },
 		results: make([][]*indexlog.Partition, len(plans)), needsWholeChunk: make([]bool, len(plans)),
 	}
+	i.schema.entry = options.Schema
+	for index, plan := range plans {
+		if i.schema.isSchemaTree(plan.TreeName) {
+			i.schemaChunks, i.needsWholeChunk[index] = append(i.schemaChunks, index), true
+		}
+	}
 	if len(saved.Progress) > 0 {
 		i.base.state.Trees = saved.Progress
 	}
@@ -101,6 +110,7 @@ func (i *Importer) OrderChunks() (indexes []int, missingCount int) {
 
 // AddChunk verifies and stores the whole chunk with this index, as transfer.ListChunkRequests requests it. Calls may be
 // concurrent and have any order. After ErrInvalidChunk, nothing of it is on disk, and it can be added again.
+// The records of a chunk that is added before the schema's have wildcards.
 func (i *Importer) AddChunk(index int, chunk []byte) error {
 	if index < 0 || index >= len(i.plans) {
 		return fmt.Errorf("chunk index is %d, expected it below %d", index, len(i.plans))
@@ -110,9 +120,22 @@ func (i *Importer) AddChunk(index int, chunk []byte) error {
 
 // FetchChunk is AddChunk that asks source only for what the directory lacks, which may be nothing. It returns the errors of source.
 func (i *Importer) FetchChunk(index int, source ChunkSource) error {
+	// The first calls each fetch the schema, which is small, so that none waits for the source of another.
+	for _, schemaIndex := range i.schemaChunks {
+		if err := i.fetchMissingChunk(schemaIndex, source); err != nil {
+			return err
+		}
+	}
+	return i.fetchMissingChunk(index, source)
+}
+
+func (i *Importer) fetchMissingChunk(index int, source ChunkSource) error {
 	i.mutex.Lock()
-	isNarrowed := !i.needsWholeChunk[index]
+	isStored, isNarrowed := i.results[index] != nil, !i.needsWholeChunk[index]
 	i.mutex.Unlock()
+	if isStored {
+		return nil
+	}
 	difference := newChunkDifference(&i.plans[index])
 	if isNarrowed {
 		if err := i.base.narrowDifference(difference, source); err != nil {
@@ -145,7 +168,7 @@ func (i *Importer) storeChunk(index int, difference *chunkDifference, chunk []by
 	if last := len(i.idleBuilders) - 1; last >= 0 {
 		builder, i.idleBuilders = i.idleBuilders[last], i.idleBuilders[:last]
 	} else {
-		builder = &chunkBuilder{importer: i, stream: i.segments.NewStream()}
+		builder = &chunkBuilder{importer: i, stream: i.segments.NewStream(), writer: leafWriter{getFingerprinter: i.schema.getFingerprinter}}
 	}
 	i.mutex.Unlock()
 	partitions, err := builder.writeChunk(difference, chunk)

@@ -21,8 +21,10 @@ type Loader struct {
 	options     engine.Options
 	limits      Limits
 	indexStream *segment.Stream
-	mutex       sync.Mutex // Guards trees.
-	trees       map[string]*TreeLoader
+	// schema is given its entry only by a migration.
+	schema schemaReader
+	mutex  sync.Mutex // Guards trees.
+	trees  map[string]*TreeLoader
 }
 
 // NewLoader creates a store in directory, which holds none.
@@ -39,7 +41,10 @@ func NewLoader(directory string, options engine.Options) (*Loader, error) {
 }
 
 func newLoader(segments *segment.Set, options engine.Options) *Loader {
-	return &Loader{segments: segments, options: options, limits: getLimits(options), indexStream: segments.NewStream(), trees: map[string]*TreeLoader{}}
+	return &Loader{
+		segments: segments, options: options, limits: getLimits(options), indexStream: segments.NewStream(),
+		schema: schemaReader{entry: options.Schema}, trees: map[string]*TreeLoader{},
+	}
 }
 
 func (l *Loader) selectLeafLimit(treeName string) node.SizeLimit {
@@ -69,6 +74,7 @@ func (l *Loader) Tree(name string, kind trie.Kind) *TreeLoader {
 	if l.trees[name] == nil {
 		index := newIndexBuilder(name, kind, l.limits.PartitionStubCount, l.indexStream)
 		leaves := newLeafBuilder(name, kind, l.selectLeafLimit(name), l.segments.NewStream(), index.addLeaf)
+		leaves.writer.getFingerprinter = l.schema.getFingerprinter
 		l.trees[name] = &TreeLoader{name: name, leaves: leaves, index: index, err: engine.CheckTree(name, kind)}
 	}
 	return l.trees[name]

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -125,6 +126,11 @@ func (m *migration) migrateFormat1() error {
 		return err
 	}
 	return m.replaceState(1, state, func(loader *Loader) error {
+		if entry := m.options.Schema; entry != nil {
+			if err := old.VisitEntries(entry.TreeName, loader.schema.addEntry); err != nil {
+				return err
+			}
+		}
 		group, _ := m.newWorkerGroup()
 		for _, tree := range state.Trees {
 			group.Go(func() error {
@@ -146,7 +152,25 @@ func (m *migration) migrateFormat2() error {
 	if err != nil {
 		return err
 	}
-	return m.replaceState(2, state, func(loader *Loader) error { return m.copyFormat2(state, newRunWriter(loader)) })
+	return m.replaceState(2, state, func(loader *Loader) error {
+		if err := m.readSchemaOfFormat2(state, &loader.schema); err != nil {
+			return err
+		}
+		return m.copyFormat2(state, newRunWriter(loader))
+	})
+}
+
+func (m *migration) readSchemaOfFormat2(state *formatv1.State, schema *schemaReader) error {
+	index := slices.IndexFunc(state.Trees, func(tree formatv1.Tree) bool { return schema.isSchemaTree(tree.Name) })
+	if index < 0 {
+		return nil
+	}
+	reader := formatv2.Reader{Segments: m.segments}
+	subtrees, err := reader.ListSubtrees(state.Trees[index], m.options.ChunkBytes)
+	for ; len(subtrees) > 0 && err == nil; subtrees = subtrees[1:] {
+		err = reader.VisitEntries(subtrees[0], schema.addEntry)
+	}
+	return err
 }
 
 // copyFormat2 cuts the trees into subtrees of the size of a chunk, and copies those in parallel.

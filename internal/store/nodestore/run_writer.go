@@ -42,6 +42,7 @@ func (w *runWriter) writeRun(number int, treeName string, kind trie.Kind, addEnt
 		run.leaves = append(run.leaves, next)
 		return nil
 	})
+	run.builder.writer.getFingerprinter = w.loader.schema.getFingerprinter
 	err := addEntries(run)
 	run.builder = nil
 	w.mutex.Lock()

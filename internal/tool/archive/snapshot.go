@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
@@ -175,7 +176,7 @@ func (a *Archive) importSnapshot(ctx context.Context, s *snapshot, directory str
 	if err != nil {
 		return err
 	}
-	importer, err := store.NewImporter(directory, store.Options{}, root, s.Manifest)
+	importer, err := store.NewImporter(directory, store.Options{Schema: state.NewSchemaEntry()}, root, s.Manifest)
 	if err != nil {
 		return err
 	}

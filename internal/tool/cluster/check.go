@@ -86,7 +86,7 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 		return fmt.Errorf("the replica has found the state in %s corrupt, and needs a state sync", statePath)
 	}
 	// An earlier release must refuse the directory before its state is migrated.
-	store, err := store.Open(statePath, store.Options{OnLock: func() error { return membership.UpgradeRoster(replicaDirectory) }})
+	store, err := store.Open(statePath, store.Options{Schema: state.NewSchemaEntry(), OnLock: func() error { return membership.UpgradeRoster(replicaDirectory) }})
 	if err != nil {
 		return fmt.Errorf("open the state, which requires that the replica is stopped: %w", err)
 	}
