@@ -17,10 +17,28 @@ Erased bytes survive in three places: dead records, entries of a live record tha
 | Fingerprints for every collection | Likes are 80% of the documents and of the writes, and have no takedown roles |
 | **Fingerprints where the schema expects takedowns, and a wildcard for all other records** | Chosen |
 
-The wildcard makes the absence of a schema safe. A migration, a restore and a state sync have none, and during a schema change an entry has parts of two. Their records match every purge of their tree, and get
+The wildcard makes the absence of a schema safe. During a schema change an entry has parts of two. Such records match every purge of their tree, and get
 fingerprints when they are next written. A writer uses a schema only once every snapshot that is still read has it.
 
 Fingerprints add 1.4% to a loaded state (221.5 to 224.5 MB). One entry takes 120 to 340 ns on contended cores, when its record is written.
+
+## Copied states
+
+A migration, a restore and a state sync at first wrote wildcards, so the next purge rewrote most of the state. They now read the schema from the state that they copy.
+
+| Option for a sync | |
+|---|---|
+| The receiver's own schema | An empty disk has none, and an old one may not describe the entries. |
+| The schema in the offer | It changes the protocol and the backup format, and needs a proof of its own. |
+| All workers wait for the schema's chunk | One silent source would stall them. |
+| **Each worker fetches that chunk first, unless it is stored** | Chosen. It is verified like any other, and costs a few kilobytes for each worker. |
+
+A restore adds its chunks concurrently, so those that finish before the schema's still get wildcards. An import of 1 million documents, three alternating runs on a busy machine:
+
+| Records | CPU | State | Records that 100 posts match |
+|---|--:|--:|--:|
+| With wildcards | 2.2 to 2.3 s | 219.6 MB | 167.4 MB |
+| With fingerprints | 2.1 to 2.5 s | 222.6 MB | 2.3 MB |
 
 ## Where pending takedowns are
 
@@ -49,7 +67,7 @@ The first takedown after a quiet time used to be purged within a checkpoint, and
 ## Measurements
 
 1,000 random posts, in the runs of [repair.md](repair.md#measurements). The index column is all other appended bytes during the purge, so it includes those of the concurrent load.
-The first two rows cleaned a segment at a factor of two in place of four. In the last two, every record has the wildcard, as after a migration. The deletion of an account matches at least as many.
+The first two rows cleaned a segment at a factor of two in place of four. In the last two, every record has the wildcard. The deletion of an account matches at least as many.
 
 | Documents | Fingerprints | State, MB | Leaves rewritten, MB | Zeroed, MB | Index, MB | Share of the state | Time |
 |---|---|--:|--:|--:|--:|--:|--:|
