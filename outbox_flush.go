@@ -68,7 +68,7 @@ func (f *outboxFlush) loadWindow() (window []*storage.OutboxEntry, err error) {
 	return window, err
 }
 
-// sendWindow finishes the entries of window, up to the first that is not applied.
+// sendWindow finishes the entries of window, up to the first that is not sent or not applied.
 func (f *outboxFlush) sendWindow(ctx context.Context, window []*storage.OutboxEntry) error {
 	if window[0].IsCanceled {
 		return f.skipEntry(ctx, window[0], OutboxCanceled, 0)
@@ -85,11 +85,12 @@ func (f *outboxFlush) sendWindow(ctx context.Context, window []*storage.OutboxEn
 		draft.Operations[0] = write.NewSetPosition(f.head.PositionName, previous, position.Encode())
 		writes, positions, previous = append(writes, draft.Operations), append(positions, position), position.Encode()
 	}
-	pendingWrites, err := f.session.SubmitSequence(ctx, f.key, writes...)
+	// A signer may ask the user for each write, and the first must not expire meanwhile.
+	pendingWrites, err := f.session.submitPrefix(ctx, f.key, f.session.client.options.WriteLifetime/10, writes)
 	if err != nil {
 		return err
 	}
-	for index, entry := range window {
+	for index, entry := range window[:len(pendingWrites)] {
 		_, err := pendingWrites[index].Wait(ctx)
 		if rejected, isRejected := errors.AsType[*RejectedError](err); isRejected && isRejectionOfEntry(rejected) {
 			return f.skipEntry(ctx, entry, rejected.Reason, max(rejected.OperationIndex-1, 0))

@@ -1,6 +1,7 @@
 package proofjoin_test
 
 import (
+	"crypto"
 	"crypto/elliptic"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -184,5 +186,26 @@ func TestConcurrentSessionsAndClientsShareOneOutbox(t *testing.T) {
 		if count := cluster.countRequests(api.WritePath); len(slices.Compact(sequences)) != callerCount*entryCount || !slices.IsSorted(sequences) || count > entryCount {
 			t.Errorf("%d requests gave the outcomes of %v, expected at most %d and each entry once", count, sequences, entryCount)
 		}
+	})
+}
+
+// A full window of such signatures takes longer than a write's lifetime.
+func TestOutboxProgressesWithASignerThatWaitsForTheUser(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		signer := wrapSigner(generateECDSAKey(t, elliptic.P256()))
+		signMessage, key := signer.signMessage, newSignerKey(t, signer)
+		signer.signMessage = func(message []byte, options crypto.SignerOpts) ([]byte, error) {
+			time.Sleep(5 * time.Second)
+			return signMessage(message, options)
+		}
+		cluster.apply(proofjoin.CreateAccount(proofjoin.Account{Owner: "ada", Keys: []proofjoin.PublicKey{key.PublicKey()}}))
+		outbox, err := cluster.startApp(newMemoryStorage(), proofjoin.Options{}).GetOutbox("ada")
+		requireSuccess(t, err)
+		var expected []string
+		for index := range 9 {
+			enqueue(t, outbox, fmt.Sprint(index), putProfile("ada", fmt.Sprint(index)))
+			expected = append(expected, fmt.Sprint(index, "  0"))
+		}
+		requireOutcomes(t, outbox, key, expected...)
 	})
 }

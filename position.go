@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/client/failover"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -37,6 +39,11 @@ func (s *Session) FetchPositions(ctx context.Context, account string) (map[strin
 //
 // The writes supersede none, and none supersedes them, so the caller must order them by conditions on a position.
 func (s *Session) SubmitSequence(ctx context.Context, key *Key, writes ...[]write.Operation) ([]*PendingWrite, error) {
+	return s.submitPrefix(ctx, key, math.MaxInt64, writes)
+}
+
+// submitPrefix is SubmitSequence for the first write, and those whose signing starts within signingTime.
+func (s *Session) submitPrefix(ctx context.Context, key *Key, signingTime time.Duration, writes [][]write.Operation) ([]*PendingWrite, error) {
 	if err := validateKey(key); err != nil {
 		return nil, err
 	}
@@ -44,9 +51,13 @@ func (s *Session) SubmitSequence(ctx context.Context, key *Key, writes ...[]writ
 	if err = cmp.Or(err, s.client.trust.CheckConflict()); err != nil {
 		return nil, err
 	}
-	pendingWrites := make([]*PendingWrite, len(writes))
-	request := make([]*submission, len(writes))
+	var pendingWrites []*PendingWrite
+	var request []*submission
+	start := time.Now()
 	for index, operations := range writes {
+		if index > 0 && time.Since(start) > signingTime {
+			break
+		}
 		unsigned := write.Write{Account: key.Account, Expiry: expiry, Operations: operations}
 		_, _ = rand.Read(unsigned.ID[:]) // It never returns an error.
 		signed, err := s.client.signWithKey(ctx, key, &unsigned)
@@ -55,7 +66,7 @@ func (s *Session) SubmitSequence(ctx context.Context, key *Key, writes ...[]writ
 		}
 		pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
 		pending.submission = &submission{write: pending, done: make(chan struct{})}
-		pendingWrites[index], request[index] = pending, pending.submission
+		pendingWrites, request = append(pendingWrites, pending), append(request, pending.submission)
 	}
 	go s.client.sendBatch(request)
 	return pendingWrites, nil
