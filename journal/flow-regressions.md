@@ -118,3 +118,19 @@ While the backlog lasts, hedges and retries forward each write about three times
 - A deferred write waited a block interval for each attempt, and now starts a block at once. The write of `TestDeferredWriteSucceedsAlsoIfItsLeaderFails` took these medians of 25, in three runs on shared vCPUs:
   132, 97 and 95 ms with 57db603; 198, 212 and 234 ms before; 146, 155 and 136 ms now. The rest is its discarded attempt and a second commit.
 - A purge waited for the next regular checkpoint, which under writes is anywhere in the next 30 s. That is the probable cause of the [unexplained 12 to 16 s](job-step-size.md). It now requests one; its time was not measured again.
+
+## An independent check of the changed tests
+
+A reviewer compared each test with 8fc98aa, and ran 13 mutations of the changed code against the tests of its package. Four survived, and each now fails a test.
+
+| Test | Verdict |
+|---|---|
+| The script `stalled_leader` | As strict: it states the new rule, and fails if every commit or none renews the lease. No script had a commit of many entries, which must end the pre-vote at once. Added. |
+| The vector `lasting-write-overload` | **Weaker.** No call emptied the budget any more, so nothing there checked that a shed write pays. `shed-writes-empty-the-budget` has that case again, with uploads. Its fifth call now starts 1 s earlier, so that the refusals [span 3 s](bugs/brief-overloads-counted-as-lasting.md). |
+| `report_test.go` | As strict. A quarter in place of a tenth is the decision above, and both sides of the boundary are tested. |
+| `execution_timer_test.go` | **Weaker.** The bound of 2.4 s is the old factor of 3, but a floor that never rose passed, as did one without the rise after a long block. `TestCostFloorFollowsASlowerVoter` has both. |
+| `window_test.go` | As strict. Its windows start after their slow start, with the same assertions. Only the scenarios test that start: they fail without it, and if it never ends. |
+| `order_test.go` | **Weaker.** The deferral itself now makes `HasReleasedWrites` true, so the test passed if no execution ever released a held write. `TestExecutionWithoutADeferralReleasesAHeldWrite` checks that. |
+| The four slowdown scenarios | Restored. `listSlowdowns` is identical to that of 57db603, as are the 100 seeds and the comparison with the limits. Exactly those four fail without the slow start. The model around them is that of the new window, with reports in it. |
+
+Each failure of a sent request is an unknown outcome in both SDKs, so failing sooner never says that a write was not applied. It did [fail calls in brief overloads](bugs/brief-overloads-counted-as-lasting.md).

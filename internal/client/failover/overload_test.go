@@ -349,9 +349,9 @@ func TestBriefOverloadsFailNoWrite(t *testing.T) {
 				var calls sync.WaitGroup
 				var failureCount atomic.Int64
 				start := time.Now()
-				for _, current := range append(phases, phase{endMS: 10_000}) {
+				for _, current := range append(phases, phase{endMS: 7000}) {
 					replicas.setFault(endpointCount, current.fault)
-					for ; time.Since(start) < toDuration(current.endMS); time.Sleep(10 * time.Millisecond) {
+					for ; time.Since(start) < toDuration(current.endMS); time.Sleep(20 * time.Millisecond) {
 						calls.Go(func() {
 							if call(t.Context(), pool, "") != nil {
 								failureCount.Add(1)

@@ -75,7 +75,9 @@ func (s *script) runCommand(t *testing.T, command *datadriven.TestData) {
 	switch command.Cmd {
 	case "leader":
 		next := parseMessage(t, command, Append)
-		next.Commit = s.machine.leader.commit
+		var backlog uint64
+		command.MaybeScanArgs(t, "backlog", &backlog)
+		next.Commit = s.machine.leader.commit + backlog
 		if s.stream, s.isStalled = next, command.HasArg("stalled"); command.HasArg("none") {
 			s.stream = nil
 		}

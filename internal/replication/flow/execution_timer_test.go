@@ -52,6 +52,19 @@ func TestUnusedAllowancesMakeNoVoterSeemFast(t *testing.T) {
 	}
 }
 
+func TestCostFloorFollowsASlowerVoter(t *testing.T) {
+	const usedWork = testAllowance / 100
+	const countedWork = Cost(blockWork + maxAllowanceFactor*usedWork)
+	var timer ExecutionTimer
+	end := runBlocks(&timer, 0, time.Second, ms, usedWork)
+	end = runBlocks(&timer, end+time.Second, time.Second, 8*ms, usedWork)
+	requireCost(t, timer.costFloor, Cost(8*ms)/countedWork)
+	// One block that outlasts the window raises it at once, here to the average with the earlier blocks.
+	timer.StartBlock(toTime(end), testAllowance)
+	timer.FinishBlock(toTime(end+4*time.Second), usedWork)
+	requireCost(t, timer.costFloor, (1-historyWeight)*Cost(4*time.Second)/countedWork)
+}
+
 // The writes use a 28th of their allowances, as puts of a profile without posts do.
 func TestWaitsForACoreDoNotShrinkBlocksWithUnusedAllowances(t *testing.T) {
 	const unusedFactor, coreWait, expectedLimit = 28, 50 * ms, work.Units(25_000)

@@ -54,6 +54,20 @@ func TestSupersedingWriteWaitsForTheExecutionOfItsAccountsBlocks(t *testing.T) {
 	}
 }
 
+func TestExecutionWithoutADeferralReleasesAHeldWrite(t *testing.T) {
+	d, second := newQueueDriver(), nameSuperseding("a/2")
+	d.addRequest("a/1")
+	d.requireBlock(t, testInterval, 10, "a/1")
+	d.AddProposal(1)
+	d.addRequest(second)
+	d.requireBlock(t, testInterval, 10)
+	wasReleased := d.HasReleasedWrites()
+	if d.ReportExecution(1); wasReleased || !d.HasReleasedWrites() {
+		t.Errorf("HasReleasedWrites is %t before the execution and %t after it, expected false and true", wasReleased, d.HasReleasedWrites())
+	}
+	d.requireBlock(t, 0, 10, second)
+}
+
 func TestDeferredWriteNeedsNoBlockInterval(t *testing.T) {
 	d := newQueueDriver()
 	d.deferWrites("a/1")

@@ -18,7 +18,10 @@ data class OutboxOutcome(val sequence: Long, val label: String, val reason: Stri
 
 /** A durable queue of one account's writes, each of which takes effect at most once and in order. See docs/offline.md. */
 class Outbox internal constructor(private val session: Session, private val account: String) {
-    /** Stores one atomic write without a request, and returns its sequence number. [label] is the app's own, and is never sent. */
+    /**
+     * Stores one atomic write without a request, and returns its sequence number. [label] is the app's own, and is never sent.
+     * After a cancellation the entry may exist, and [listPending] then has it.
+     */
     suspend fun enqueue(label: String, vararg operations: Operation): Long = call<Long>("enqueue") {
         put("label", label)
         putOperations(operations)
