@@ -61,6 +61,8 @@ A longer hold at the last hop would have delayed every write. This delays about 
 
 | Check | Before | After |
 |---|--:|--:|
+| Failover of 1,000 voters with round trips of 80 ms, one seed | 2.35 s | 2.35 s |
+| The same when 30% of the voters crash too | 2.56 s | 2.59 s |
 | Loaded partitions of 150 voters that miss a limit, seeds 1 to 40 | 2 | 0, and 2 in seeds 41 to 100 |
 | Their median gap between certificates | 1.77 s | 1.90 s |
 | Slow minority of 150 voters, worst time to a read by all in 36 runs | 1.89 s | 2.18 s |
