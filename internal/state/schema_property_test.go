@@ -231,36 +231,59 @@ func (h *changeHistory) checkState() {
 }
 
 // checkNewViolations checks that the documents of each violation of the last block had a common value before it.
-func (h *changeHistory) checkNewViolations(previous *catalog.Catalog, before map[string]string) {
+func (h *changeHistory) checkNewViolations(previous *catalog.Catalog, before map[string]map[string][]byte) {
 	for _, violation := range h.current.Violations[min(len(previous.Violations), len(h.current.Violations)):] {
 		c, _ := previous.Active.FindCollection(violation.Collection)
 		index, _ := c.FindIndex(violation.Index)
-		counts := map[string]int{}
-		for _, key := range violation.PrimaryKeys {
-			values, err := c.Split(nil, key, []byte(before[c.Name+string(key)]))
-			if err != nil {
-				h.Fatal(err)
-			}
-			keys, _ := index.AppendKeys(nil, nil, values, nil)
-			for _, indexKey := range keys {
-				counts[string(index.GetDeclaredPrefix(indexKey))]++
-			}
+		pairs := [][2][]byte{violation.PrimaryKeys}
+		if violation.AreKeysErased() {
+			pairs = h.listPairsWithRemovedDocument(c, before)
 		}
-		if slices.Equal(violation.PrimaryKeys[0], violation.PrimaryKeys[1]) || !slices.Contains(slices.Collect(maps.Values(counts)), 2) {
+		if !slices.ContainsFunc(pairs, func(pair [2][]byte) bool { return h.haveCommonValue(index, pair, before) }) {
 			h.Fatalf("height %d: %v is no violation", h.height, violation)
 		}
 	}
 }
 
+// listPairsWithRemovedDocument returns the primary keys that an erased violation can have had: two of c in before, of which the first is now absent.
+func (h *changeHistory) listPairsWithRemovedDocument(c *schema.Collection, before map[string]map[string][]byte) (pairs [][2][]byte) {
+	for key := range before[c.Name] {
+		for otherKey := range before[c.Name] {
+			if key != otherKey && h.readBody(c.Name, strings.TrimSuffix(key, "\x00")) == nil {
+				pairs = append(pairs, [2][]byte{[]byte(key), []byte(otherKey)})
+			}
+		}
+	}
+	return pairs
+}
+
+func (h *changeHistory) haveCommonValue(index *schema.Index, primaryKeys [2][]byte, bodies map[string]map[string][]byte) bool {
+	counts := map[string]int{}
+	for _, key := range primaryKeys {
+		values, err := index.Collection.Split(nil, key, bodies[index.Collection.Name][string(key)])
+		if err != nil {
+			h.Fatal(err)
+		}
+		keys, _ := index.AppendKeys(nil, nil, values, nil)
+		for _, indexKey := range keys {
+			counts[string(index.GetDeclaredPrefix(indexKey))]++
+		}
+	}
+	return slices.Contains(slices.Collect(maps.Values(counts)), 2)
+}
+
 func (h *changeHistory) executeAndCheck(changeCount int) {
-	previous, bodies := h.current, map[string]string{}
+	previous, bodies := h.current, map[string]map[string][]byte{}
 	if len(previous.Running) > 0 {
 		documents, err := statetest.ReadDocuments(h.store.Latest(), previous.Public)
 		if err != nil {
 			h.Fatal(err)
 		}
 		for _, document := range documents {
-			bodies[document.Collection+string(document.Key)] = string(document.Body)
+			if bodies[document.Collection] == nil {
+				bodies[document.Collection] = map[string][]byte{}
+			}
+			bodies[document.Collection][string(document.Key)] = slices.Clone(document.Body)
 		}
 	}
 	h.executeRandomBlock(changeCount)
