@@ -68,7 +68,7 @@ The weight stays 4, because 8 was not run on the baseline, whose stages wait for
 A leaf now has up to 256 entries, within the same 8 KiB, which changes only the trees of short entries. Before path loads that [had not been faster](store-comparison.md#what-limits-the-baseline), because each miss built the whole leaf.
 
 **The compulsory misses** were measured with a cache that never filled: 1.40 reads a write in the second 10 s, 0.99, 0.77, 0.64, 0.53, and 0.46 in the seventh. The replica then took 4.0 cores on the Xeon.
-It had touched 8.4 GB of leaves, nine times what it can keep. So four fifths of the misses are for capacity, on a flat curve: 200 MiB more leaves saved about 0.3 reads.
+It had touched 8.4 GB of leaves, nine times what it can keep. So four fifths of the misses are for capacity, on a flat curve: 200 MiB more leaves saved 0.2 to 0.5 reads, together with their larger size.
 The rest of the memory cannot give the 0.5 to 1.0 that 2.0 needs. A like of a post loads its three entries, and each of their paths takes about 800 B to keep. Smaller paths, by withholding long parts, are the next lever. They were not built.
 
 ## Tried and dropped
@@ -77,7 +77,7 @@ The rest of the memory cannot give the 0.5 to 1.0 that 2.0 needs. A like of a po
 |---|---|---|
 | At least 192 reads beside queries, and pools of 256 | 15,454 writes/s against 14,159, with 26,000 offered | It costs feeds; see above. The weighted limit gives a deep queue while queries read little |
 | At least 512 | 11,010, in a run whose vCPUs waited | The same |
-| Commits in slices while the cache is congested. f9d72faf is the last commit with it | With; without: `old-pages` 10,310; 13,809, and `liked-pages` 5,787; 9,511. With twice the threshold: 13 B a document 4,467; 4,200, and `large-profiles` 584; 535 | It helped before path loads. A slice drops the paths that execution has loaded, and reads their leaves again |
+| Commits in slices while the cache is congested. f9d72faf is the last commit with it | With; without: `old-pages` 10,310; 13,809, and `liked-pages` 5,787; 9,511. With twice the threshold: 13 B a document 4,467; 4,200, and `large-profiles` 584; 535 | It helped before path loads. The first two pairs also differ by other work on the store. A slice drops the paths that execution has loaded, and reads their leaves again |
 | Merging deltas from 256 B, and loading those leaves whole | After 112 s: 140 MiB of deltas against 193, 2.82 reads against 3.02, and 3.8 KB written against 3.2 | The cleaner would start sooner. In the next row it added 0.5 reads a write. Not run to its steady state |
 | That with an index share of 22%, which doubles the leaves of posts | 1,043 MiB of leaves, 2.57 to 3.16 reads, and 4.9 to 7.2 KB | No fewer reads |
 
