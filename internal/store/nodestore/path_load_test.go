@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"bytes"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -84,5 +85,44 @@ func TestPathsOfReadersBesideCommitsAreFreed(t *testing.T) {
 		g.putNumbers(t, store, numbers)
 		readers.Wait()
 		requireNoError(t, evictLeaves(t.Context(), store, 0))
+	}
+}
+
+// TestPathInstalledDuringAReplacementIsFreed holds the mutex of the leafTable, as a reader that installs a path does, while
+// replaceStub is between its copy of the stub and the mark of its removal.
+func TestPathInstalledDuringAReplacementIsFreed(t *testing.T) {
+	store := newGenerator(1).openFullCache(t)
+	stub, table := findNumberStub(store, 0), &store.cache.leaves
+	getNumber(t, store.Latest(), 0)
+	pruned := table.setPrunedLeaf(stub, 0, false)
+	store.writerMutex.Lock()
+	defer store.writerMutex.Unlock()
+	changes := linkChanges{store: store, latest: store.Latest()}
+	var replacement sync.WaitGroup
+	table.mutex.Lock()
+	replacement.Go(func() { changes.replaceStub(changes.latest.trees["numbers"], stub, stub.GetLocation()) })
+	for findNumberStub(store, 0) == stub {
+		runtime.Gosched()
+	}
+	stub.Pruned.Store(pruned)
+	table.mutex.Unlock()
+	replacement.Wait()
+	store.recycler.retire(changes.retired, changes.orphans)
+}
+
+// A leaf that each commit changes by its path would otherwise keep a record that the cleaner or a purge has to remove.
+func TestLeafChangedDuringEachCleanerStepLosesItsRecord(t *testing.T) {
+	store := newGenerator(1).openFullCache(t)
+	location := findNumberStub(store, 0).GetLocation()
+	for round := range byte(2) {
+		selected := findNumberStub(store, 0)
+		batch := store.NewBatch()
+		batch.Tree("numbers", trie.Counted).Put(getNumberKey(0), trie.NewValue([]byte{round}))
+		latest, err := batch.Commit()
+		requireNoError(t, err)
+		store.applyUpdates([]leafUpdate{{tree: latest.trees["numbers"].treeKey, stub: selected, isRequired: true}})
+	}
+	if findNumberStub(store, 0).GetLocation() == location {
+		t.Errorf("the leaf is still at %v after two steps of the cleaner, expected it to be unsaved", location)
 	}
 }
