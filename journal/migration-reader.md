@@ -23,7 +23,7 @@ So one tree uses all cores, and the memory is 16 MiB for each worker at any size
 ## Evidence
 
 - The fixtures in `nodestore/testdata` were written by the store packages of the three releases, with small pages. They reach every line of the reader but its error paths.
-- While `pagestore` exists, half of the crashes of the differential test continue from a migration of its files.
+- Until 8fc98aa, which still has `pagestore`, half of the crashes of the differential test continued from a migration of its files.
 - With the release binaries, a directory of 1.9 million documents took 8 s of writes, a backup and `kill -9`. The current binary was killed during its migration, and started again.
   For each release it then replayed the log, served, passed `check` and restored the backup. The old binary exited with `format version is 4, expected 1` or `3`.
 
@@ -44,5 +44,3 @@ Leaf records have gained hashes since, and a state takes about a seventh more.
 | `TestGoldenDigests` | Digests that `pagestore` recorded | What the reference lacks: packed bodies, spans and chunks |
 
 The digests depend on the random input of `storetest`. A change of that input needs a commit that still has `pagestore`, to record them again.
-
-To delete the old engine, remove `pagestore/`, `select_pagestore.go`, `nodestore/differential_test.go`, the constraint of `select_nodestore.go`, `EngineName` with its two users, and the lines of `.ci/run` that name it.

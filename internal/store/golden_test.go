@@ -2,7 +2,6 @@ package store
 
 import (
 	"crypto/sha256"
-	"flag"
 	"fmt"
 	"io"
 	"os"
@@ -17,9 +16,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-var recordsDigests = flag.Bool("record-digests", false, "write "+goldenPath+", which needs the page store: -tags pagestore")
-
-// goldenPath has what the engine of 57db603 returns for the input of storetest. A change of that input needs that engine again.
+// goldenPath has what the engine of 57db603 returns for the input of storetest. A change of that input needs that engine
+// again: at 8fc98aa, this test records the file with -tags pagestore -record-digests.
 const goldenPath = "testdata/digests.txt"
 
 func requireSuccess(t *testing.T, err error) {
@@ -94,9 +92,6 @@ func TestGoldenDigests(t *testing.T) {
 	var actual strings.Builder
 	for seed := range uint64(16) {
 		actual.WriteString(computeDigests(t, seed))
-	}
-	if *recordsDigests {
-		requireSuccess(t, os.WriteFile(goldenPath, []byte(actual.String()), 0o600))
 	}
 	expected, err := os.ReadFile(goldenPath)
 	if requireSuccess(t, err); actual.String() != string(expected) {

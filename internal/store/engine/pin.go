@@ -22,9 +22,6 @@ func (p *Pin) Acquire() (*Pin, error) {
 // Release ends one call of Snapshot.Pin.
 func (p *Pin) Release() { p.readerCount.Add(-1) }
 
-// CountReaders returns the number of readers, which is negative once p has expired.
-func (p *Pin) CountReaders() int64 { return p.readerCount.Load() }
-
 // Expire makes each later Acquire fail and returns true, unless p has a reader. Only the engine calls it.
 func (p *Pin) Expire() bool {
 	return p.readerCount.CompareAndSwap(0, math.MinInt64) || p.readerCount.Load() < 0

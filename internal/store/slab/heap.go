@@ -38,7 +38,7 @@ func (e Extent) GetStart() Address { return Address(e >> 16) }
 func (e Extent) countLines() int { return int(uint16(e)) }
 
 // Heap allocates blocks of any size, aligned to a cache line, outside the view of the garbage collector. Each must be
-// freed exactly once, and is valid while the Heap is reachable. Unlike a Pool, it splits and joins blocks, so what one size
+// freed exactly once, and is valid while the Heap is reachable. It splits and joins blocks, so what one size
 // frees serves any other and no block has to move. It is safe for concurrent use. See journal/node-commit.md.
 type Heap struct {
 	limitBytes int64

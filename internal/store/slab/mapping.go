@@ -7,14 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// minHugePagesBytes is the limit of a pool from which huge pages are worth their granularity.
+// minHugePagesBytes is the limit of a Heap from which huge pages are worth their granularity.
 const minHugePagesBytes = 256 << 20
 
 // hugePageBytes is the alignment of each region.
 const hugePageBytes = 2 << 20
 
 // mapping provides the memory of slabs from outside the Go heap. The garbage collector would pace itself
-// by their size, and zero each one again. The Pool's mutex guards it.
+// by their size, and zero each one again. The Heap's mutex guards it.
 type mapping struct {
 	usesHugePages bool
 	regions       [][]byte
@@ -26,7 +26,7 @@ type mapping struct {
 	prefaultBytes int
 	// prefaultMutex keeps two goroutines from zeroing the same huge page.
 	prefaultMutex sync.Mutex
-	// idle holds the slabs that the pool has given back. The first releasedCount were returned to the kernel.
+	// idle holds the slabs that the Heap has given back. The first releasedCount were returned to the kernel.
 	idle          [][]byte
 	releasedCount int
 }
@@ -65,7 +65,7 @@ func (m *mapping) cutSlab(slabBytes int) (memory []byte) {
 	if len(m.unused) == 0 {
 		region, err := unix.Mmap(-1, 0, slabsPerRegion*slabBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 		if err != nil {
-			panic(fmt.Sprintf("map %d bytes for pages: %v", slabsPerRegion*slabBytes, err))
+			panic(fmt.Sprintf("map %d bytes for trees: %v", slabsPerRegion*slabBytes, err))
 		}
 		m.regions = append(m.regions, region)
 		m.unused = region[-GetAddress(&region[0])%hugePageBytes:][:slabsPerRegion*slabBytes]

@@ -11,7 +11,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie/trietest"
 )
 
-// Tree has the reads of an engine's type of that name.
+// Tree has the reads of the store's type of that name.
 type Tree interface {
 	Get(key []byte) (trie.Value, bool, error)
 	GetAll(destination []trie.Value, keys [][]byte) ([]trie.Value, error)

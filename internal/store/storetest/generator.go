@@ -67,7 +67,7 @@ func (g Generator) DrawModel(entryCount int) Model {
 	return expected
 }
 
-// BatchTree has the methods of an engine's type of that name.
+// BatchTree has the methods of the store's type of that name.
 type BatchTree interface {
 	Put(key []byte, value trie.Value)
 	PutParts(key []byte, parts []trie.Part)

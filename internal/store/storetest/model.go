@@ -1,4 +1,4 @@
-// Package storetest has the random input and the reference checks that the tests of every engine of package store share.
+// Package storetest has the random input and the reference checks that the tests of the store's packages share.
 package storetest
 
 import (

@@ -18,7 +18,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
-	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/tests/faults/history"
 	"github.com/proofjoin/proofjoin/tests/faults/injector"
 	"github.com/proofjoin/proofjoin/tests/faults/traffic"
@@ -115,7 +114,7 @@ func buildReplica(directory string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	output, err := exec.Command("go", "build", "-tags", "faultinjection,"+store.EngineName, "-o", executable, "github.com/proofjoin/proofjoin/cmd/proofjoin").CombinedOutput()
+	output, err := exec.Command("go", "build", "-tags", "faultinjection", "-o", executable, "github.com/proofjoin/proofjoin/cmd/proofjoin").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build the replica: %w: %s", err, output)
 	}

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
@@ -28,7 +27,7 @@ const ReadyTimeout = 60 * time.Second
 var buildExecutable = sync.OnceValues(func() (string, error) {
 	_, file, _, _ := runtime.Caller(0)
 	moduleDirectory := filepath.Join(filepath.Dir(file), "..", "..", "..", "..")
-	executable := filepath.Join(moduleDirectory, "bin", "proofjoin-faultinjection-"+store.EngineName)
+	executable := filepath.Join(moduleDirectory, "bin", "proofjoin-faultinjection")
 	if err := os.MkdirAll(filepath.Dir(executable), 0o755); err != nil {
 		return "", err
 	}
@@ -40,7 +39,7 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "faultinjection,"+store.EngineName, "-o", executable, "./cmd/proofjoin")
+	command := exec.Command("go", "build", "-buildvcs=false", "-tags", "faultinjection", "-o", executable, "./cmd/proofjoin")
 	command.Dir = moduleDirectory
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("%w:\n%s", err, output)
