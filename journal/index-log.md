@@ -28,6 +28,7 @@ It then gives the new locations to the stubs, between two commits. `Open` loads 
 | **Comparison with the previous checkpoint**: a partition by its hash, and a stub by a fingerprint of its hash | Chosen. Commits record nothing, and a deleted leaf is one that no run copies. It costs the summary |
 
 The fingerprint has a secret seed, so that no client can make two collide. It omits the location and the delta, since any that lead to the same hash will do; [disk-write-cpu.md](disk-write-cpu.md) has the gain.
+It is multilinear modulo 2^64, so two hashes whose four words agree in their low k bits collide with a probability of about 2^(k-63). Finding one such pair takes 2^(2k) hashes, so 2^64 of them buy a chance of 2^-31 (calculated).
 
 ## Which segments it removes
 

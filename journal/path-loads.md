@@ -41,6 +41,10 @@ At 10,000 writes/s and 2,500 feeds/s, 44% of the loads were paths. 31% were whol
 **Why the estimate was wrong:** the time of a load is not in the bytes that it copies. A path still parses every key, links the whole shape, and hashes everything above the groups and every group that the delta has changed.
 That is 15 to 45 hashes, at about 140 ns each with their scheduling on this machine. Only the allocation and the copy go.
 
+## What the tests detect
+
+I disabled 11 guards of paths, uncached leaves and checkpoints, one at a time. The store's tests failed for 9. The other two now have a test each: the retirement of a path that a reader installs during `replaceStub`, and the cleaner's mark for a whole load.
+
 ## Hashing several paths together
 
 The top levels of one leaf cannot fill 16 lanes, so the first version kept 16 leaves pending. That needs 16 sets of buffers, which are cold each time. The misses cost what the lanes saved:

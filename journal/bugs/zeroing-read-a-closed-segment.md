@@ -16,3 +16,4 @@ No answer was at risk, because each load checks its record against the stub. But
 and a later one with its number had a live record at the same offset, that check failed the purge, which then had to start again. Nothing wrong was zeroed, because `ZeroRecords` goes by the file.
 
 Now the check holds the same reference, and omits removed segments. `TestPurgeIgnoresDeadRecordsOfARemovedSegment` moves a leaf until it has its first location again.
+After the fix, 880 runs of the failed seed passed. A temporary probe counted 11 uses of such a location in them.
