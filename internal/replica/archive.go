@@ -28,7 +28,7 @@ func (r *Replica) OfferSnapshot(ctx context.Context, previousHeight uint64, allo
 	if err != nil {
 		return nil, err
 	}
-	offer := &statesync.ArchiveOffer{Metadata: held.root.getMetadata().Encode(), Catalog: current.Encode()}
+	offer := &statesync.ArchiveOffer{Metadata: held.root.getMetadata().Encode(), Catalog: current.Encode(), RestoreHeight: r.roster.Load().RestoreHeight}
 	if offer.Manifest, err = held.view.Manifest(); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,8 @@ type ArchiveOffer struct {
 	Manifest []byte `json:"manifest"`
 	// Catalog is the value of the state's schema leaf.
 	Catalog trie.Value `json:"catalog"`
+	// RestoreHeight is the height at which the cluster resumed after its last restore, or 0.
+	RestoreHeight uint64 `json:"restore_height"`
 	// PurgeScope covers the takedowns after the height of the archive's previous snapshot.
 	PurgeScope store.PurgeScope `json:"purge_scope"`
 }

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/tool/archive"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/social"
 )
 
@@ -101,6 +104,41 @@ func TestRestoreAppliesTheTakedownsOfLaterBlocks(t *testing.T) {
 	f.requireRestore(archive.Target{Height: height}, expected)
 	f.addSnapshot(archive.SnapshotOptions{})
 	f.requireRestore(archive.Target{Height: height}, expected)
+}
+
+// The first restore undoes the creation of a collection, so both snapshots have the same schema, and neither has the tombstone.
+func TestRestoreAppliesATakedownThatAnEarlierRestoreHasUndone(t *testing.T) {
+	t.Parallel()
+	location := filepath.Join(t.TempDir(), "archive")
+	f := startFixtureAt(t, location)
+	first := f.addSnapshot(archive.SnapshotOptions{})
+	text, err := f.session.FetchSchema(t.Context())
+	requireNoError(t, err)
+	var definition map[string]any
+	requireNoError(t, json.Unmarshal(text, &definition))
+	definition["collections"] = append(definition["collections"].([]any), json.RawMessage(`{"name": "notes", "primary_key": ["owner"],
+		"fields": [{"name": "owner", "type": "string", "max_bytes": 32}], "write": {"owner_field": "owner", "takedown_roles": ["moderator"]}}`))
+	text, err = json.Marshal(definition)
+	requireNoError(t, err)
+	f.write(proofjoin.SetSchema(text))
+	requireNoError(t, f.session.WaitForSchemaChange(t.Context()))
+	note := proofjoin.Fields{"owner": "ann"}
+	height := f.write(proofjoin.Put("notes", note))
+	f.addBlocks()
+	f.write(proofjoin.Takedown("notes", note))
+	f.addBlocks()
+
+	f.Kill()
+	requireNoError(t, os.RemoveAll(f.Replicas[0].DataDirectory()))
+	_, _, err = cluster.Restore(t.Context(), cluster.RestoreOptions{
+		Directory: f.Directory, BackupPath: location, Target: archive.Target{Height: first.Header.Height}, SkipsExpiryWait: true,
+	})
+	requireNoError(t, err)
+	clustertest.StartAll(t, f.Cluster)
+	f.addSnapshot(archive.SnapshotOptions{})
+	if takedowns := f.requireRestore(archive.Target{Height: height}, f.texts); len(takedowns) != 1 {
+		t.Errorf("the state of height %d has %d takedowns, expected 1", height, len(takedowns))
+	}
 }
 
 func (f *fixture) dropAllCollectionsExcept(name string) {

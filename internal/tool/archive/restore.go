@@ -55,7 +55,7 @@ type trialRunner struct {
 }
 
 // collectTakedowns finds the takedowns after the point. The newest state has them all, except those of a collection that has been
-// dropped. So this also runs from each snapshot after which the schema has changed.
+// dropped, and those that a restore has undone. So this also runs from each snapshot that a schema change or a restore has followed.
 func (t *trialRunner) collectTakedowns(ctx context.Context) error {
 	p := t.point
 	for current, sequences := p.base, p.laterSequences; current != nil; {
@@ -68,7 +68,7 @@ func (t *trialRunner) collectTakedowns(ctx context.Context) error {
 			}
 			sequences, nextHeight = sequences[1:], next.getHeader().Height
 		}
-		if next == nil || !slices.Equal(current.Catalog, next.Catalog) {
+		if next == nil || !slices.Equal(current.Catalog, next.Catalog) || current.RestoreHeight != next.RestoreHeight {
 			blocks, gap := selectBlockObjects(p.allBlocks, current.getHeader().Height, nextHeight)
 			if gap != nil {
 				return gap

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +44,10 @@ type snapshotIndex struct {
 	Metadata []byte     `json:"metadata"`
 	Manifest []byte     `json:"manifest"`
 	Catalog  trie.Value `json:"catalog"`
+	// RestoreHeight is that of statesync.ArchiveOffer.
+	RestoreHeight uint64 `json:"restore_height"`
+	// PreviousDigest is the SHA-256 of the content of the index before this one, or nil.
+	PreviousDigest []byte `json:"previous_digest"`
 	// Retention is that of the whole archive, while this snapshot is its newest.
 	Retention time.Duration `json:"retention_nanoseconds"`
 	// Chains has the layers of each subtree of Manifest.
@@ -60,6 +65,8 @@ type treeSubtree struct {
 type snapshot struct {
 	snapshotIndex
 	sequence uint64
+	// digest is the SHA-256 of the content of the index, if that was read from the archive.
+	digest   []byte
 	metadata *checkpoint.Metadata
 	plans    []transfer.Plan
 	// subtrees has those of all plans, ordered by tree name and id.
@@ -130,7 +137,13 @@ func (a *Archive) readSnapshot(ctx context.Context, sequence uint64) (*snapshot,
 	if len(index.Chains) != len(verified.subtrees) {
 		return nil, wrapDamage(name, fmt.Errorf("it has %d chains, expected %d", len(index.Chains), len(verified.subtrees)))
 	}
+	verified.digest = computeDigest(content)
 	return verified, nil
+}
+
+func computeDigest(content []byte) []byte {
+	digest := sha256.Sum256(content)
+	return digest[:]
 }
 
 // verifyIndex checks the certificate and the manifest of index.

@@ -1,6 +1,7 @@
 package archive_test
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/tool/archive"
+	"github.com/proofjoin/proofjoin/internal/tool/archive/objectstore"
 	"github.com/proofjoin/proofjoin/social"
 )
 
@@ -233,4 +235,33 @@ func checkConcurrentSnapshots(t *testing.T, f *fixture) {
 		f.requireIntact()
 		f.requireRestore(archive.Target{}, f.texts)
 	}
+}
+
+// pausedStore calls afterCreate before a successful Create returns.
+type pausedStore struct {
+	objectstore.Store
+	afterCreate func()
+}
+
+func (s pausedStore) Create(ctx context.Context, name string, content []byte) error {
+	err := s.Store.Create(ctx, name, content)
+	if err == nil {
+		s.afterCreate()
+	}
+	return err
+}
+
+func TestSnapshotStaysIfItsSuccessorFinishesFirst(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.putPosts(0, 100, 1)
+	firstTexts := maps.Clone(f.texts)
+	first, err := f.addSnapshotTo(f.archive.WithObjects(pausedStore{f.objects, func() {
+		f.putPosts(0, 100, 10)
+		f.addSnapshot(archive.SnapshotOptions{})
+	}}), archive.SnapshotOptions{})
+	if names := f.listObjects("snapshots/"); err != nil || len(names) != 2 {
+		t.Fatalf("the snapshots are %v after the error %v, expected 2 and no error", names, err)
+	}
+	f.requireRestore(archive.Target{Height: first.Header.Height}, firstTexts)
 }

@@ -128,6 +128,7 @@ func (w *snapshotWriter) prepareSnapshot(ctx context.Context, options SnapshotOp
 	}
 	w.current, err = a.verifyIndex(w.previous.sequence+1, snapshotIndex{
 		Version: formatVersion, Metadata: offer.Metadata, Manifest: offer.Manifest, Catalog: offer.Catalog, Retention: cmp.Or(options.Retention, w.previous.Retention),
+		RestoreHeight: offer.RestoreHeight, PreviousDigest: w.previous.digest,
 	})
 	if err != nil {
 		return fmt.Errorf("the replica's offer: %w", err)
@@ -267,10 +268,23 @@ func (a *Archive) commitSnapshot(ctx context.Context, s *snapshot) (int64, error
 	} else if err != nil {
 		return 0, fmt.Errorf("write object %s: %w", name, err)
 	}
-	sequences, err := a.listSequences(ctx)
 	// The name is also free if another writer has used it, and that snapshot has been pruned along with the layers of s.
-	if err == nil && len(sequences) > 0 && sequences[len(sequences)-1] > s.sequence {
+	isStale, err := a.isStaleIndex(ctx, s.sequence, content)
+	if isStale {
 		err = errors.Join(ErrConcurrentSnapshot, a.objects.Delete(ctx, name))
 	}
 	return int64(len(compressed)), err
+}
+
+// isStaleIndex reports whether the archive has a snapshot after sequence, but no successor of the index with content.
+func (a *Archive) isStaleIndex(ctx context.Context, sequence uint64, content []byte) (bool, error) {
+	sequences, err := a.listSequences(ctx)
+	if err != nil || len(sequences) == 0 || sequences[len(sequences)-1] <= sequence {
+		return false, err
+	}
+	if !slices.Contains(sequences, sequence+1) {
+		return true, nil
+	}
+	next, err := a.readSnapshot(ctx, sequence+1)
+	return err == nil && !bytes.Equal(next.PreviousDigest, computeDigest(content)), err
 }
