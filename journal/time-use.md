@@ -128,3 +128,7 @@ was wrong, and no write that was read back was lost. The third lacks the report 
 **The leader no longer waits; the stages do.** Both are busy for about 85% of the time, with 2.4 cores idle and the disk at half of its rate. Execution waits for lookups, with their reads and decoding, in 70% of its busy time. Its steps follow each other:
 named documents take 31%, pins 38% and embedded copies 19%. The commit waits for leaves in 43% of its own. A burst of reads takes 1 ms each, against 59 µs for one alone, and the disk then idles while the results are used.
 The last replicas are again those whose hosts took 2 to 3 cores.
+
+## With the new cache policy, and an early load on half of the replicas
+
+The question: does the [cache's new policy](cache-admission.md) hold 20,000 writes/s, and does loading a waiting block's documents early shorten the execution stage? One machine could not tell that from its noise. So the replicas with odd indexes have it.
