@@ -132,3 +132,62 @@ The last replicas are again those whose hosts took 2 to 3 cores.
 ## With the new cache policy, and an early load on half of the replicas
 
 The question: does the [cache's new policy](cache-admission.md) hold 20,000 writes/s, and does loading a waiting block's documents early shorten the execution stage? One machine could not tell that from its noise. So the replicas with odd indexes have it.
+
+Commit f14d0d8 ran on a third set of guests, **whose hosts were much busier**: 25 replicas lost a core or more to them, against 23 in the first run and 7 in the second. So it compares with the first run, and the cache's own gain does not show.
+
+| Offered feeds/s; writes/s | Seconds | Feeds/s | Feed, median; slowest 1% | Writes/s | Write, median; slowest 1% | Proposal to served at half of the replicas | Times the limit |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 150,000; 10,000 | 30 | 150,417 | 10; 7,995 ms | 10,044 | 0.41; 4.0 s | 288 ms | 11 by that time |
+| **150,000; 20,000** | 45 | 150,250 | 12; 1,532 ms | **9,649** | 1.2; 4.5 s | 472 ms | 6.8 by the write rate |
+| The same, after a restart with 128 B a document | 45 | | | 14,667 executed | | 578 ms | |
+
+The first row failed 0.9% of its calls, all feeds, and the second 498 feeds; I did not trace those. None of 3,600 compared answers was wrong, and no write that was read back was lost.
+The last row has only the replicas' counters, because I ended the cluster before the generators had written their reports. It took 1.9 reads a write.
+
+| Milliseconds from the proposal, second row: median of 445 blocks; slowest 1% | Half of the replicas | 90% | The last |
+|---|--:|--:|--:|
+| Committed | 57; 100 | 74; 117 | 114; 422 |
+| Executed | 402; 662 | 20,772; never | Never |
+| Served | 472; 757 | 20,772; never | Never |
+
+| Mean over replicas | Fastest half | Fastest 90% | Slowest 10% | The last, replica 30 |
+|---|--:|--:|--:|--:|
+| Feeds/s | 3911 | 2871 | 0.0 | 0.0 |
+| Writes executed/s | 9824 | 9845 | 7071 | 7165 |
+| Cores: the replica | 4.6 | 4.3 | 2.5 | 4.0 |
+| Cores: network and other processes | 0.8 | 0.7 | 0.0 | 0.3 |
+| Cores: taken by the host | 0.3 | 0.9 | 3.8 | 1.6 |
+| Cores: idle | 2.3 | 2.1 | 1.7 | 2.0 |
+| Signature stage busy, % | 5.7 | 6.8 | 9.7 | 6.6 |
+| Execution stage busy, % | 58 | 67 | 81 | 91 |
+| Commit stage busy, % | 67 | 75 | 94 | 95 |
+| Checkpoint in progress, % | 11.8 | 13.6 | 16.7 | 18.6 |
+| Disk busy, % | 69 | 70 | 72 | 60 |
+| Disk reads/s | 36557 | 32990 | 16885 | 16929 |
+| Mean disk read, µs | 1091 | 1452 | 3745 | 2970 |
+| Disk reads a write | 3.7 | 3.4 | 2.4 | 2.4 |
+| Disk writes, MB/s | 33 | 33 | 23 | 22 |
+| Sent to clients, MB/s | 165 | 121 | 0.0 | 0.0 |
+| Sent to peers, MB/s | 2.6 | 2.2 | 0.1 | 0.0 |
+
+Twelve replicas fell behind and served under 500 feeds/s, so the fastest half served 3,900 each. Over a quarter lagged, so the pace came back in most samples, and the rate swung between 7,200 and 12,200.
+
+**The early load was dropped.** It loads a waiting block's accounts, named documents and liked posts in the signature stage ([patch](prototypes/early-named-loads.patch)). These are medians of the replicas that lost under a core:
+
+| Without; with | Replicas | Execution busy, % | Commit busy, % | Feeds/s |
+|---|--:|--:|--:|--:|
+| 10,000 writes/s | 21; 14 | 48; 47 | 54; 55 | 3,367; 3,406 |
+| 20,000 offered | 18; 17 | 67; 56 | 70; 69 | 3,421; 3,853 |
+| That with 128 B a document | 18; 11 | 61; 61 | 74; 80 | 4,255; 3,715 |
+
+It shortens execution in one row, but the commit is the longer stage in all. One replica that was offered 30,000 writes/s took 20,722, 19,037 and 17,957 without it, and alternately 15,744, 21,155 and 20,530 with it; the host delayed the first of those.
+
+## What stands in the way
+
+| Obstacle | Measurement | Next attempt |
+|---|---|---|
+| The commit stage, which waits for its leaves and then hashes | It is the busier stage in every table. With 128 B a document it is 75% busy at 14,700 writes/s | Let a block's loads start more than one commit ahead; hash one tree while another loads |
+| Reads a write | 3.4 to 3.7 with the feeds, against the model's 1.6 | Smaller pruned paths, and fewer entries that a like changes |
+| Slow replicas hand their feeds to the quorum | The fastest half serves 3,300 to 3,900 feeds/s in place of 2,500, while it sets the write rate | Spare replicas, or non-voters for the feeds |
+| The pace, once over a quarter lag | Stages at 58 and 67% while half of the writes are refused | Wait only for voters that would then serve their share |
+| Every replica executes every write | From 5,000 to 14,300 writes/s, feeds per CPU second fall from 1,166 to 557, though the feed rate differs too | [Sharding](sharding.md) |
