@@ -75,6 +75,21 @@ sections. So sections are wrong for so small a grid, which never has them.
 
 The two seeds of `TestKnownIssueLoadedPartitionCanExceedTheLimit` now keep the limits, and have moved to the test that asserts them. That is chance: the counter alone also changed which two of 40 seeds miss.
 
+## Review
+
+A reader who had not written this found no safety violation in the counter, the gateways or the body source. The counter stores a match index only for the leader's term and an id that the library tracks, so a follower with a lost disk,
+which has a new id, inherits none. A joint commit also needs a majority of the incoming voters, and from that majority on the library gets every acknowledgement above the commit index.
+
+**Seeds 47 and 49 are new misses:** both keep the limits at 8fc98aa. Seeds 7 and 16 kept their scenario and now assert the limits. Over many seeds, misses have become rarer, and the medians are slightly worse.
+
+| Loaded partition of 150 voters, seeds 1 to 134 | 8fc98aa | With this change |
+|---|--:|--:|
+| Seeds that miss a limit | 11: 7, 16, 24, 37, 45, 72, 80, 87, 88, 105, 132 | 3: 47, 49, 130 |
+| Gap between certificates: median, worst | 1.84 s, 3.96 s | 1.92 s, 2.94 s |
+| Time to a read: median, worst | 2.34 s, 3.96 s | 2.39 s, 3.46 s |
+
+No seed misses in both, so a seed identifies no lasting scenario. The comparison includes the other commits since 8fc98aa, and does not show which of them gained.
+
 ## What remains
 
 No real fleet has run this. By the fleet's earlier figures of 0.09 cores for the sorts and 0.2 ms for a packet, the leader saves about 0.13 cores, and two thirds of its bytes (an extrapolation). Whether that reaches 5,000 writes/s

@@ -89,3 +89,5 @@ the window had grown did the same once. It now repeats such a page without a win
 | `fetch_limits_test.go` | As strict. It has the same links and bounds, and compares the timeout with a page, which is what that now covers. |
 | `hedge_test.go` | Weaker in one point: it no longer showed that a second copy of a chunk is not written, and that a failed one can be repeated. `TestChunkThatIsAddedTwiceIsWrittenOnce` now does, in the importer. |
 | Three full-disk tests that also corrupt the manifest | As strict for a replacement, whose path they would otherwise not reach. None of them fills the disk during a sync in place. |
+
+A second reader checked the start without old segments by reading: crashes during a head, the replay of replaced entries, resets, and the logs of the releases. That found no defect.

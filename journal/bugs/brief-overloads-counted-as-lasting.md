@@ -25,3 +25,6 @@ The backoffs are random, so a count below 10 varies by about half between runs.
 **Not fixed.** Behind a load balancer, a client cannot tell one overloaded replica from a cluster that sheds a quarter of its writes. A backoff from 20 ms there gave 5 and 138 failures, which is no gain.
 
 **Tests.** `TestBriefOverloadsFailNoWrite`, and the vectors `brief-write-overloads` and `outage-in-a-write-overload`.
+
+**Changed vector.** In `lasting-write-overload`, one call starts 1 s earlier, so that the refusals of its second overload span 3 s. A second reader found it as strict for the new rule: it fails if a pending write
+is not shed, if the final failure is not the refusal, if an old call retries, if a young one does not, and if an overload never restarts. Refusals for under 3 s, followed only by requests that are shed in part, no longer fail a call early.
