@@ -118,9 +118,20 @@ func (c *frameClient) ping() (dataBytes int) {
 func newLongWait(t testing.TB, address string, tlsConfig *tls.Config, feed *api.QueryRequest) []byte {
 	c := connectFrameClient(t, address, tlsConfig)
 	defer c.connection.Close()
-	c.sendRequest(1, api.StatusPath, nil)
-	var status api.Status
-	requireNoError(t, json.Unmarshal(c.requireOutcome(1, "200"), &status))
-	root := api.RootSelector{MinHeight: status.CertifiedHeight + 2}
+	readStatus := func(streamID uint32) (status api.Status) {
+		c.sendRequest(streamID, api.StatusPath, nil)
+		requireNoError(t, json.Unmarshal(c.requireOutcome(streamID, "200"), &status))
+		return status
+	}
+	// Blocks record their keys only after a first wait, and a wait ends at any block without them. It cannot name a later
+	// height instead, because a replica that is short of CPU time refuses that as lagging.
+	c.sendRequest(1, api.WaitPath, (&api.WaitRequest{Root: api.RootSelector{MinHeight: 1}, Timeout: time.Millisecond}).Append(nil))
+	c.requireOutcome(1, "200")
+	status := readStatus(3)
+	for streamID, committedHeight := uint32(5), status.CommittedHeight; status.CertifiedHeight < committedHeight; streamID += 2 {
+		time.Sleep(10 * time.Millisecond)
+		status = readStatus(streamID)
+	}
+	root := api.RootSelector{MinHeight: status.CertifiedHeight}
 	return (&api.WaitRequest{Root: root, Timeout: api.MaxWaitTimeout, Template: feed.Template, Arguments: feed.Arguments}).Append(nil)
 }

@@ -144,11 +144,8 @@ func (f *frameFixture) testHeaderAmplification(t *testing.T) {
 // A client cancels its watch whenever it leaves a screen.
 func (f *frameFixture) testCanceledWaits(t *testing.T) {
 	c := f.connect(t)
-	// Blocks record their keys only after a first wait, and a wait ends at any block without them.
 	var feed api.QueryRequest
 	requireNoError(t, feed.Decode(f.feed))
-	c.sendRequest(1, api.WaitPath, (&api.WaitRequest{Root: api.RootSelector{MinHeight: 1}, Timeout: time.Millisecond}).Append(nil))
-	c.requireOutcome(1, "200")
 	wait := newLongWait(t, f.address, f.tlsConfig, &feed)
 	c.sendRequest(3, api.WaitPath, wait)
 	c.sendRequest(5, api.WaitPath, wait)

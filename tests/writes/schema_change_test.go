@@ -168,8 +168,16 @@ func TestDroppedDataIsRefusedHiddenAndErased(t *testing.T) {
 	definition.Drop = []string{"moderation", "profiles.bio"}
 	text, err = json.Marshal(definition)
 	requireNoError(t, err)
+	// A client that has been idle for 10 s reads the schema before a write, so nothing slow may come between its writes.
+	_, err = staleSession.Write(t.Context(), f.admin, proofjoin.Delete("moderation", proofjoin.Fields{"post": "absent"}))
+	requireNoError(t, err)
 	receipt, err := f.session.Write(t.Context(), f.admin, proofjoin.SetSchema(text))
 	requireNoError(t, err)
+	// The value must not become that of the new field.
+	put := proofjoin.Put("profiles", proofjoin.Fields{"id": "u1", "owner": "u1", "name": "", "bio": "late"})
+	if _, err := staleSession.Write(t.Context(), f.admin, put); getReason(err) != "invalid_document" {
+		t.Errorf("a write by the old schema has the error %v, expected the rejection invalid_document", err)
+	}
 
 	if exported := f.runCommand("export"); strings.Contains(exported, "secret") || strings.Contains(exported, "moderation") || !strings.Contains(exported, `"name":"name"`) {
 		t.Errorf("the export has dropped data, or lacks the rest:\n%.2000s", exported)
@@ -183,11 +191,6 @@ func TestDroppedDataIsRefusedHiddenAndErased(t *testing.T) {
 	}
 	if profile, err := proofjoin.DecodeRow[struct{ Bio *string }](result.Page().At(0)); err != nil || profile.Bio != nil {
 		t.Errorf("a decoded profile has the bio %v and the error %v, expected neither", profile.Bio, err)
-	}
-	// The value must not become that of the new field.
-	put := proofjoin.Put("profiles", proofjoin.Fields{"id": "u1", "owner": "u1", "name": "", "bio": "late"})
-	if _, err := staleSession.Write(t.Context(), f.admin, put); getReason(err) != "invalid_document" {
-		t.Errorf("a write by the old schema has the error %v, expected the rejection invalid_document", err)
 	}
 	if _, err := staleSession.Write(t.Context(), f.admin, put); !errors.Is(err, proofjoin.ErrInvalidRequest) || !strings.Contains(err.Error(), `"bio"`) {
 		t.Errorf("its retry has the error %v, expected one that names the field", err)
