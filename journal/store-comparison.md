@@ -98,9 +98,28 @@ So the node store does not yet win on every workload, and no workload has the ta
 Reads and KB are those of the two intervals after the warm-up. The write rates overlap. The node store meets the target for bytes written, and misses those for the rate, the cores, the reads and the latencies.
 The gate's fix did not end the timeouts on disk. The files reached 14.3 GB for about 46 million documents, against 12.8 GB with pages.
 
-What to try next, in this order:
+## The baseline with path loads and larger leaves
 
-1. Trace `large-profiles`, and the timeouts under overload.
-2. Give leaves more of the memory. The index, its deltas, the reserve and the Go heap take two thirds of it.
-3. Repeat the deeper read queue on an idle machine.
-4. Cut the three loads of a like of a cold post.
+f14d0d81 has [path loads](path-loads.md), [leaves of 256 entries and the weighted disk scheduler](cache-admission.md), and the later changes to the flow control. This comparison does not separate their gains.
+The rows are in the order of the runs. Every run served 2,498 feeds/s, no read failed, and no answer was compared with the reference model. *Wait* is the time for which the guest's vCPUs waited for the host's.
+
+| Commit | Writes/s | Feeds per CPU second | Cores | Read p99, ms | Write p99, ms | Refused | Timed out | Reads a write | KB a write | GB on disk | Wait, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8fc98aa | 11,893 | 422 | 5.9 | 49 | 9,896 | 576,052 | 9,370 | 3.42; 3.47 | 3.2; 3.4 | 12.5 | 16.6 |
+| f14d0d81 | 17,176 | 414 | 6.0 | 30 | 2,359 | 199,229 | 0 | 2.86; 2.98 | 3.1; 3.2 | 13.7 | 22.8 |
+| 8fc98aa | 13,418 | 421 | 5.9 | 28 | 9,830 | 419,882 | 8,326 | 3.42; 3.50 | 3.2; 3.4 | 13.5 | 9.5 |
+| f14d0d81 | 19,964 | 475 | 5.3 | 14 | 485 | 0 | 0 | 2.49; 2.49 | 3.0; 3.0 | 14.7 | 1.6 |
+| 8fc98aa | 15,618 | 417 | 6.0 | 24 | 9,765 | 276,769 | 5,616 | 3.51; 3.48 | 3.2; 3.3 | 14.0 | 0.7 |
+| f14d0d81 | 19,967 | 426 | 5.9 | 23 | 2,998 | 26,108 | 0 | 2.75; 2.65 | 3.0; 3.2 | 15.5 | 3.2 |
+
+The pairs have ratios of 1.44, 1.49 and 1.28, and the offered rate caps the last two. **Only one run of three held the load**, with no refusal and a write p99 under 1 s. The first had the longest wait for the host.
+The third began slowly: its intervals of 30 s took 13,588, 18,679, 19,752 and 20,098 writes/s, so it probably never drained the backlog of its cold start. Resident memory was at most 2,421 MB, of a setting of 2,517.
+
+8fc98aa alone ranged from 11,893 to 15,618, so figures of different comparisons, such as those of 57db603 above, give no reliable ratio. Feeds per CPU second barely moved, because the same six cores now take more writes.
+
+## Open
+
+1. The targets of 2.0 reads a write and 2.5 cores are missed. A like of a cold post still costs three loads; [smaller paths](cache-admission.md#the-baselines-memory-and-its-roofline) would let more of them hit.
+2. There is almost no spare capacity at 20,000 writes/s, so a backlog lasts, and [an overload lowers the rate](cache-admission.md#open).
+3. No run was long enough for the deltas to fill their budget, and the files were still growing.
+4. 57db603 has not run alternately with this version.
