@@ -4,7 +4,7 @@
 
 The [comparison of the stores](store-comparison.md) left three gaps. `large-profiles` collapsed to 3 feeds/s, `liked-pages` had a read p99 of 8 s under write overload, and the baseline fell behind after 50 s at 2.7 reads a write.
 
-**Feeds now come first, and the baseline still does not hold 20,000 writes/s.** It takes 2.5 to 3.0 reads a write against a target of 2.0, and 13 B a document holds 6,000 writes/s against 12,000.
+**Feeds now come first, and the baseline still does not hold 20,000 writes/s.** It takes 2.5 to 3.0 reads a write against a target of 2.0, and 13 B a document holds 6,000 writes/s against 12,000. In a [later comparison](store-comparison.md#the-baseline-with-path-loads-and-larger-leaves), the baseline held the load in one run of three.
 
 ## Method
 

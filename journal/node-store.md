@@ -25,7 +25,7 @@ Imports run from the top of this table down. All packages are under `internal/st
 
 | Package | Job | Contract |
 |---|---|---|
-| `store` | The API that the replica uses | Aliases of one engine: `nodestore` by default, or the old `pagestore` with `-tags pagestore` |
+| `store` | The API that the replica uses | Aliases of `nodestore`. Up to 8fc98aa, `-tags pagestore` selects the old engine |
 | `nodestore` | Snapshots, batches, recycling, checkpoints, views, loads, pruning and eviction, cleaning, merges of leaves, transfers and the migration | The exported API of `pagestore`. It implements `node.Source` |
 | `formatv1`, `formatv2` | The stores of the releases | Read their entries without their engines; see [migration-reader.md](migration-reader.md) |
 | `indexlog` | The index on disk | Writes the stubs that changed; loads partitions; lists them for a view. See [index-log.md](index-log.md) |
@@ -51,7 +51,7 @@ Imports run from the top of this table down. All packages are under `internal/st
 
 ## Status
 
-The node store is the default. It does not yet [win on every workload](store-comparison.md), so the page store stays behind the build tag `pagestore`. [node-store-tests.md](node-store-tests.md) has the fault checks.
+The node store is the only engine. The page store was deleted after [their comparison](store-comparison.md). [node-store-tests.md](node-store-tests.md) has the fault checks.
 
 | Step | State |
 |---|---|
@@ -60,7 +60,7 @@ The node store is the default. It does not yet [win on every workload](store-com
 | 3. Deltas, the log of index changes, footers, the migration | Built. The migration has [its own reader](migration-reader.md) |
 | 4. Pruned fragments and adaptive eviction | [Built](pruned-fragments.md), without withheld long parts. A replica reads 1 to 7% less, where the model promised 30% |
 | Added: stored hashes, and a leaf limit that follows the cache | Built; see [leaf-records.md](leaf-records.md) and [index-size.md](index-size.md) |
-| 5. The purge by fingerprint, repair, sync by difference, incremental backups | [The purge](purge.md) and [repair](repair.md) are built. A restart prefetches no leaf unless all fit |
+| 5. The purge by fingerprint, repair, sync by difference, incremental backups | Built: [the purge](purge.md), [repair](repair.md), [the sync](../docs/replication.md#state-sync) and [archives](../docs/archive.md). A restart prefetches no leaf unless all fit |
 
 ## Choices made while building
 

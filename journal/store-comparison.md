@@ -86,7 +86,7 @@ for 20 s of warm-up and 25 s, so no cleaner was in its steady state. These sizes
 **`large-profiles` collapses.** The replica took 7.1 cores, wrote 330 to 670 KB for each write, and reached 690 MB against a setting of 640. It was [traced later](cache-admission.md). The state has 1 KB a document, so
 the likely cause is the [leaf limit](index-size.md): leaves of 32 KiB for each miss, and a merger that rewrites them under load. The node store's other runs took 5.3 to 6.6 cores, and b1789b7 still had the gate that reopened.
 
-So the node store does not yet win on every workload, and no workload has the target of 2.5 times. The page store stayed until [the node store won on all of them](cache-admission.md#results); 8fc98aa is the last commit in which the build tag `pagestore` selects it.
+So the node store did not yet win on every workload, and no workload had the target of 2.5 times. The page store stayed until [the node store won on all of them](cache-admission.md#results); 8fc98aa is the last commit in which the build tag `pagestore` selects it.
 
 ## The baseline with pruning and the closed gate
 
