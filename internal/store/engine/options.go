@@ -1,5 +1,5 @@
-// Package engine has what the engines of package store share: their options, errors and plain types, the limits of their
-// input, and the means by which they limit readers and track snapshots.
+// Package engine has what the packages of the store share: its options, errors and plain types, the limits of its
+// input, and the means by which it limits readers and tracks snapshots.
 package engine
 
 import (
