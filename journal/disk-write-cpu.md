@@ -70,4 +70,4 @@ One replica with 40 million documents was offered 12,000 writes/s and 2,500 feed
 | 8 | 3.3; 3.3; 5.2; **9.3** | 0.7; 0.9; 1.1; **6.0** | 2.3; 2.2; 3.9; 2.8 |
 | **6** | 3.0; 3.3; 3.8; 3.1 | 0.7; 1.0; 0.8; 0.9 | 2.0; 2.0; 2.7; 2.0 |
 
-The slow opening was not traced; other work shared the disk. The target of 5 s is for 100 million documents, which were not run.
+The slow opening was not traced; other work shared the disk. The target of 5 s is for 100 million documents, which [ran later](store-comparison.md#100-million-documents-with-the-least-memory), without load during the recovery.

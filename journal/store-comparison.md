@@ -117,9 +117,37 @@ The third began slowly: its intervals of 30 s took 13,588, 18,679, 19,752 and 20
 
 8fc98aa alone ranged from 11,893 to 15,618, so figures of different comparisons, such as those of 57db603 above, give no reliable ratio. Feeds per CPU second barely moved, because the same six cores now take more writes.
 
+## 100 million documents with the least memory
+
+The targets at 13 B a document and 256 MiB were 12,000 writes/s with a read p99 of 50 ms, and 5 s from `kill -9` to a fresh root under load. **The write rate is missed**, and the read p99 is met.
+
+```sh
+SCALE=0.05 MEMORY=1500MiB REPLICA_CPUS=0-7 GENERATOR_CPUS=8-31 STOP_SIGNAL=KILL INTERVAL=15 benchmarks/disk.sh data \
+  --samples 0 --read-rate 2500 --write-rate 12000 --warm-up 25s --duration 30s --run N --json
+```
+
+N is 0, 1 and 2, so that no run repeats the random streams of an earlier one. The rows are in the order of the runs. Every run served 2,495 to 2,499 feeds/s, no read failed, no call timed out, and no answer was compared
+with the reference model. The vCPUs waited under 0.2 s for the host's. Reads and KB are those of the first three intervals of 15 s, warm-up included. Disk and the largest resident memory are from all intervals.
+
+| Commit | Writes/s | Feeds per CPU second | Cores | Read p99, ms | Write p99, ms | Refused | Reads a write | KB a write | GB on disk | Resident MB | Ready, s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 57db603 | 5,561 | 456 | 5.5 | 70 | 3,490 | 194,364 | 20.3; 14.3; 15.7 | 16.4; 17.0; 17.2 | 24.1 | 1,434 | 2.3 |
+| f14d0d81 | 7,598 | 451 | 5.5 | 21 | 2,146 | 130,779 | 6.4; 6.5; 6.5 | 2.5; 4.1; 4.9 | 24.5 | 1,495 | 2.6 |
+| 57db603 | 3,674 | 478 | 5.2 | 64 | 5,210 | 253,841 | 25.6; 20.1; 20.7 | 16.7; 18.4; 18.2 | 28.9 | 1,439 | 4.2 |
+| f14d0d81 | 7,147 | 464 | 5.4 | 20 | 2,245 | 143,565 | 8.1; 7.4; 7.0 | 5.1; 5.4; 5.8 | 26.7 | 1,536 | 2.7 |
+| 57db603 | 3,425 | 501 | 5.0 | 73 | 5,374 | 258,932 | 50.4; 38.5; 30.7 | 19.7; 21.0; 21.5 | 30.5 | 1,444 | 4.3 |
+| f14d0d81 | 6,545 | 462 | 5.4 | 20 | 2,064 | 159,125 | 8.7; 7.9; 7.5 | 6.1; 6.4; 6.5 | 28.9 | 1,550 | 3.1 |
+
+The pairs have ratios of 1.37, 1.95 and 1.91. The setting is 1,573 MB. The bulk load took 126 s and left 23.3 GB, against 154 s and 20.4 GB, in one run each.
+
+- **This is no steady state.** Each run of f14d0d81 took 6 to 8% fewer writes than the one before, its bytes a write were still rising, and its files grew by all that it wrote, so the cleaner had reclaimed little or nothing.
+- **Feeds per CPU second are lower than with pages** in each pair, because the replica spends more cores on more writes.
+- ***Ready* is the time from the start of the process until `/ready`.** The first pair starts from the bulk load. The others follow a `kill -9` just after the generator of an overloaded run had ended, and had no load
+  during the recovery. So these runs do not verify the target for a recovery under load, and its first 15 s then took only 5,319 and 5,664 writes/s.
+
 ## Open
 
 1. The targets of 2.0 reads a write and 2.5 cores are missed. A like of a cold post still costs three loads; [smaller paths](cache-admission.md#the-baselines-memory-and-its-roofline) would let more of them hit.
 2. There is almost no spare capacity at 20,000 writes/s, so a backlog lasts, and [an overload lowers the rate](cache-admission.md#open).
 3. No run was long enough for the deltas to fill their budget, and the files were still growing.
-4. 57db603 has not run alternately with this version.
+4. 57db603 has run alternately with this version only with the least memory, and not with the baseline command.
