@@ -3,7 +3,7 @@
 ## Problem
 
 The targets were 7,500 feeds per server CPU second at 18,000 feeds/s and 20,000 writes/s, about twice the figure of 57db603, and 250 µs a feed in the Go SDK, about half. **Both are missed.**
-The server is 0.99 to 1.09 times as efficient as 57db603. Verification is 4 to 10% faster than in 57db603, and the client as a whole is not.
+[At the target's rates](#at-the-targets-rates), the server is 0.95 to 1.08 times as efficient as 57db603. Verification is 4 to 11% faster than in 57db603, and the client as a whole is not.
 
 ## Method
 
@@ -20,6 +20,31 @@ One replica on 5 vCPUs and its generator on 8, of a 32-vCPU Intel guest (Ice Lak
 | Read p99, ms | 8, 35, 32 | 6, 5,276, 11 |
 
 The worst run fell to 5,800 feeds/s for a few seconds and then caught up, with no failed call. Both processes were slow in that pair, and I did not trace it. No answer of 900 differed from the model.
+
+## At the target's rates
+
+The replicas and the generator share an otherwise idle AMD EPYC guest of 32 vCPUs. Each run has a new cluster of one replica and then one of four, of which the first serves the reads. The commits alternate.
+
+    proofjoin bench --replicas N --read-replicas 1 --workload workloads/large-app.json --scale 0.005 --memory 16GiB \
+        --read-rate 18000 --write-rate 20000 --warm-up 10s --duration 10s --samples 200
+
+| Runs 1; 2; 3 | 57db603, one replica | f14d0d81, one replica | 57db603, four | f14d0d81, four |
+|---|---|---|---|---|
+| Feeds per server CPU second | 3,703; 3,865; 3,581 | 3,856; 3,679; 3,611 | 3,842; 3,527; 3,646 | 3,730; 3,802; 3,720 |
+| Writes/s | 19,688; 19,916; 19,952 | 19,728; 19,905; 19,929 | 19,697; 19,976; 19,865 | 19,901; 19,920; 19,934 |
+| Cores of the reading replica | 4.85; 4.65; 5.02 | 4.66; 4.89; 4.98 | 4.68; 5.10; 4.93 | 4.82; 4.73; 4.83 |
+| Cores of a follower without reads, mean of two | | | 2.29; 2.26; 2.15 | 1.96; 1.95; 1.99 |
+| Cores of the leader | | | 2.23; 2.37; 2.23 | 2.07; 2.06; 2.09 |
+| Cores of the generator | 10.0; 9.8; 10.5 | 9.7; 10.3; 10.4 | 10.0; 10.2; 10.2 | 10.0; 9.9; 10.0 |
+| Read p99, ms | 81; 18; 22 | 20; 49; 79 | 178; 50; 27 | 41; 47; 45 |
+| Write p99, ms | 232; 173; 190 | 198; 209; 207 | 432; 287; 238 | 247; 234; 245 |
+| Verification, median, µs | 230; 225; 239 | 205; 216; 218 | 228; 233; 233 | 210; 213; 215 |
+
+Every run served 17,962 to 17,979 feeds/s, no call failed, and no answer of 2,400 differed from the model. The vCPUs waited 4, 46 and 11 s for the host's in the runs of 57db603, and 6, 17 and 4 s in those of f14d0d81,
+which may explain the spread of the read p99.
+
+**Feeds per server CPU second did not change**, and are half the target: the medians have ratios of 0.99 with one replica and 1.02 with four, inside the range of 57db603. A follower's write fell from 108 to 116 µs to 98 to 100,
+against a target of 40. The reading replica's further cores are 155 to 159 µs a feed, against 133 to 158.
 
 ## Where the server's time goes
 
