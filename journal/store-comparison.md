@@ -143,7 +143,7 @@ The pairs have ratios of 1.37, 1.95 and 1.91. The setting is 1,573 MB. The bulk 
 - **This is no steady state.** Each run of f14d0d81 took 6 to 8% fewer writes than the one before, its bytes a write were still rising, and its files grew by all that it wrote, so the cleaner had reclaimed little or nothing.
 - **Feeds per CPU second are lower than with pages** in each pair, because the replica spends more cores on more writes.
 - ***Ready* is the time from the start of the process until `/ready`.** The first pair starts from the bulk load. The others follow a `kill -9` just after the generator of an overloaded run had ended, and had no load
-  during the recovery. So these runs do not verify the target for a recovery under load, and its first 15 s then took only 5,319 and 5,664 writes/s.
+  during the recovery. So these runs do not verify the target for a recovery under load, and f14d0d81 then took only 5,664 and 5,319 writes/s in its first 15 s.
 
 ## Open
 
