@@ -5,7 +5,7 @@
 #
 # DIRECTORY is loaded on first use. A later run continues on the changed data, and so needs --samples 0.
 # CGROUP names a cgroup that already has the memory limit; the replica joins it.
-# After STOP_SIGNAL=KILL, the next run reports the time of a recovery under load.
+# After STOP_SIGNAL=KILL, the next run reports the time of a recovery. The load ends before the kill.
 # DIRECTORY/counters.jsonl receives the replica's counters at the end of each interval.
 set -euo pipefail
 directory=$1
