@@ -8,4 +8,4 @@ The two lost the leader after 1 s, the leader resigned after 2.3 s, and nobody w
 
     faultcheck run --dir D --seed 2 --kinds kill-all-old-disk,partition-partial --faults 12
 
-Two runs with 16 such faults, on four vCPUs each beside a compiler, missed the limits by far, and say nothing.
+**That did not reproduce it.** On a quiet machine it passed once with 65aaa36 and once with 8fc98aa, with gaps of at most 0.63 s. Two runs with 16 such faults, on four vCPUs each beside a compiler, missed the limits by far, and say nothing.
