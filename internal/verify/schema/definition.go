@@ -74,6 +74,8 @@ type IndexDefinition struct {
 	// Sum names an int field whose sum over a range can be proven. It implies Countable.
 	Sum string `json:"sum,omitempty"`
 	// ActivitySets keeps, for each second, which values of the fields before the last have an entry. It shortens the proof of a merge.
+	// A timeline of 500 follows takes 36 KB in place of 249. It is off because each write maintains the sets, and a proof in a small index
+	// can grow. Turn it on for an index that timelines of hundreds of follows merge. See journal/activity-sets.md.
 	ActivitySets bool `json:"activity_sets,omitempty"`
 	// Backfill is set by the cluster: "running" while the index lacks older documents.
 	Backfill string `json:"backfill,omitempty"`
