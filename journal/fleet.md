@@ -263,3 +263,11 @@ fastest three quarters of the serving replicas would trade writes for reads. It 
 ### The simulation
 
 At cfc84fd, all of 100,000 schedules pass the checks of safety. Thirty miss a time limit under a slow minority, and in four a failover takes over 6 s (seeds 42427, 54020, 54202 and 67727, not traced). Before, those were 28 and one.
+
+## The runs with the node store
+
+One machine cannot answer these questions, because its replicas share cores, a disk and a network stack. [time-use.md](time-use.md) has the runs that tuned the write rate.
+
+1. Sixty voters on disk: when the leader and 9 others lose power, one disk is replaced, and 29 are cut off from 31, do the new store, flow control and transport keep the limits that 57db603 missed at the same load?
+2. 1,000 voters: do the leader's gateways and cheaper writes hold 5,000 writes/s, and do 301 killed voters return within the limits?
+3. Sixty voters with as much data as their disks take: does the brief's load hold for 5 minutes?
