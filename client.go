@@ -124,7 +124,7 @@ type Client struct {
 	certificateTask backgroundTask
 	// nonceHeight is that of the highest block that held a nonce of the client.
 	nonceHeight trust.SessionHeight
-	// suspension complements the system's monotonic clock. It is nil with Options.Clock.
+	// suspension is nil unless the clock is a meteredClock.
 	suspension *suspend.Meter
 	// follower is nil if the app has chosen the endpoints.
 	follower *endpointFollower
@@ -156,10 +156,6 @@ func NewClient(clusterJSON []byte, options Options) (*Client, error) {
 
 func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	followsMembers := len(options.Endpoints) == 0
-	var suspension *suspend.Meter
-	if options.Clock == nil {
-		suspension = suspend.NewSystemMeter()
-	}
 	if err := options.applyDefaults(cluster); err != nil {
 		return nil, err
 	}
@@ -167,7 +163,10 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cluster.json: %w", err)
 	}
-	client := &Client{options: options, trust: trust.NewStore(cluster.ClusterID, signers), suspension: suspension}
+	client := &Client{options: options, trust: trust.NewStore(cluster.ClusterID, signers)}
+	if clock, isMetered := options.Clock.(meteredClock); isMetered {
+		client.suspension = clock.NewSuspensionMeter()
+	}
 	client.batcher.client, client.refreshLock = client, make(chan struct{}, 1)
 	client.time.TrustsWallClock, client.clockTask.skipsIntervalAfterSuccess = options.TrustWallClock, true
 	client.proofs = proofcache.New(options.ProofCacheBytes)

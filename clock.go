@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/client/failover"
+	"github.com/proofjoin/proofjoin/internal/client/suspend"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/freshness"
@@ -38,10 +39,17 @@ type Clock interface {
 	Elapsed() time.Duration
 }
 
+// meteredClock is a Clock whose Elapsed omits the time of a suspension, which its meter measures.
+type meteredClock interface {
+	NewSuspensionMeter() *suspend.Meter
+}
+
 type systemClock struct{ origin time.Time }
 
 func (systemClock) Now() time.Time           { return time.Now() }
 func (c systemClock) Elapsed() time.Duration { return time.Since(c.origin) }
+
+func (systemClock) NewSuspensionMeter() *suspend.Meter { return suspend.NewSystemMeter() }
 
 func (c *Client) readClock() freshness.Reading {
 	c.suspension.Update()

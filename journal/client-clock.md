@@ -4,7 +4,7 @@
 
 Freshness compares a signed timestamp with the client's idea of now, and phone clocks are wrong, jump, and stop during
 sleep. The same estimate dates a write's expiry. The options below were compared by reasoning about their failure cases, not
-built. `clock_test.go` and `internal/verify/freshness` test the chosen estimate against those cases.
+built. `tests/sdk/clock_test.go` and `internal/verify/freshness` test the chosen estimate against those cases.
 
 ## What a request carries
 

@@ -73,4 +73,4 @@ and no earlier file changed the schema. A follower that resumed at random times 
 A writer that appended 45,000 small documents or 13 MB a second ahead of the scan for owners did not prolong the pause of sign-ups, which was 0.8 to 0.9 s for 100,000 documents. One that outruns the scan would.
 
 `TestSchemaChangesOfRulesVersion3GiveTheRootsOfItsRelease` has roots that the source of 57db603 computed, for 8 histories of 90 random changes each.
-The tests of the revision are in `schema_revision_test.go` of `internal/state` and `tests/cli`, and those of waits in `schema_wait_test.go` and `violation_test.go`.
+The tests of the revision are in `schema_revision_test.go` of `internal/state` and `tests/cli`, and those of waits in `tests/sdk/schema_wait_test.go` and `violation_test.go`.

@@ -9,4 +9,4 @@
 | A key whose halves do not match made replicas refuse the other sessions' writes in its batch. | `Submit` refuses it. That costs one derivation of a public key for each write, about as much as its signature. |
 | With `PreferVerifiedRoot`, a read of the schema stayed on the old root, and so missed a schema change. | Only queries prefer that root. |
 
-`Submit` already encoded its operations before it returned. `call_arguments_test.go` has a test for each row.
+`Submit` already encoded its operations before it returned. `tests/sdk/call_arguments_test.go` has a test for each row.

@@ -18,4 +18,4 @@ or once the session drops it or removes a `unique` that it still had. Sending ba
 
 **Cost.** TypeScript reads the declared schema before each `set_schema`, as Go did already. A wait also fails if another admin has meanwhile removed an older constraint that the session's schema declared.
 
-**Tests.** `TestLateSchemaWait...` and `TestSchemaWaitOmits...` in schema_wait_test.go, and "a late wait for a schema change…" in cluster.test.ts.
+**Tests.** `TestLateSchemaWait...` and `TestSchemaWaitOmits...` in tests/sdk/schema_wait_test.go, and "a late wait for a schema change…" in cluster.test.ts.

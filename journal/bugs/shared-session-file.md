@@ -15,4 +15,4 @@ record, so it can overtake the next one. A lock for the whole command would let 
 
 **Cost.** One synced file replacement for each new height of a command with `--session`, and two for a write. The format is unchanged.
 
-**Tests.** `shared_session_test.go`, and `tests/cli/session_file_test.go` with the real commands.
+**Tests.** `tests/sdk/shared_session_test.go`, and `tests/cli/session_file_test.go` with the real commands.

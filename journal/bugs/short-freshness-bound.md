@@ -32,4 +32,4 @@ rows at once, on 3 vCPUs of a shared machine):
 | 2 s | 800 ms | 7/0 | 1.8 s | 7/0 |
 | 5 s | 2.5 s | 4/0 | 2.9 s | 5/0 |
 
-**Tests.** `short_bound_test.go`, and "a bound below two round trips is served" in `sdk/typescript/test/cluster.test.ts`.
+**Tests.** `tests/sdk/freshness_test.go`, and "a bound below two round trips is served" in `sdk/typescript/test/cluster.test.ts`.

@@ -81,5 +81,5 @@ proposal, where a client with a right clock was held to the false timestamp. At 
 
 ## Tests
 
-`stale_root_test.go` has each row and fails on the old estimate. `TestNoRootIsProvenFreshBeyondItsBound` draws 50,000 combinations.
+`tests/sdk/freshness_test.go` has each row and fails on the old estimate. `TestNoRootIsProvenFreshBeyondItsBound` draws 50,000 combinations.
 `sdk/typescript/test/freshness.test.ts` has the TypeScript cases.

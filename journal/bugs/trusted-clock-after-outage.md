@@ -12,4 +12,4 @@ clock that was 20 s fast, and was set right during a sleep, had kept the correct
 
 **Rejected.** Ignoring an exchange that agrees with the wall clock: a clock that is slightly fast disagrees, and would fail as before.
 
-**Tests.** `TestTrustedClock*` in `short_bound_test.go`, and the last three of `sdk/typescript/test/freshness.test.ts`.
+**Tests.** `TestTrustedClock*` in `tests/sdk/freshness_test.go`, and the last three of `sdk/typescript/test/freshness.test.ts`.

@@ -19,4 +19,4 @@ The last was worse than the bug that the wait fixed, and [slow change pages](wat
 
 **Still open.** A read starves if even its retry takes longer than the session's next higher delivery. Comparing only with the height at the call's start would let answers decrease.
 
-**Tests.** `overtaken_read_test.go`, and "an overtaken read is repeated as a delta" in `sdk/typescript/test/cluster.test.ts`.
+**Tests.** `tests/sdk/session_order_test.go`, and "an overtaken read is repeated as a delta" in `sdk/typescript/test/cluster.test.ts`.
