@@ -68,12 +68,12 @@ func (c *Client) refreshEndpoints(ctx context.Context) error {
 			if header.Height < request.Root.MinHeight {
 				return rejectResponse(ErrStaleRoot)
 			}
-			endpoints, memberCount, err := response.ListEndpoints(&proof, c.options.Endpoints, f.knownGenesis, c.trust.GetSigners().Len())
+			list, err := response.ListEndpoints(&proof, c.options.Endpoints, f.knownGenesis, c.trust.GetSigners().Len())
 			if err != nil {
 				return rejectResponse(err)
 			}
 			f.height = header.Height
-			return c.pool.SetEndpoints(endpoints, memberCount)
+			return c.pool.SetEndpoints(list)
 		}
 	}})
 	if err == nil && len(f.knownGenesis) == 0 {

@@ -30,7 +30,8 @@ Passing the vectors was not enough: ten of the SDK's earlier scenarios failed on
 My first fix of the search let one call search for all. It failed three other scenarios: if that call is invalid, it finds the live endpoint, is refused, and nobody learns of it.
 
 A browser queues requests beyond six connections, which the policy's slots cannot see. The old rule that cancels one silent attempt stays, now only if six requests are open at the endpoint. With the policy's upload times it
-also covers six requests of 20 KB, which was a known issue. Six dropped idle connections of HTTP/1.1 still cost a write its timeout, because `fetch` cannot close them.
+also covers six requests of 20 KB, which was a known issue. Six dropped idle connections of HTTP/1.1 cost a write its timeout, because `fetch` cannot close them.
+So the search now also runs through the connections of a single endpoint that has been silent for 4 s, and such a call succeeds within 6 s in the model. The budget pays, and a call sends about as many requests as before, only sooner.
 
 ## Two limits restored
 

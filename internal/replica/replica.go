@@ -283,7 +283,7 @@ func (r *Replica) waitForLeader(ctx context.Context, timeout time.Duration) bool
 	defer cancel()
 	for {
 		current := r.leadership.Load()
-		if current.HasLeader {
+		if current.HasLeader || current.HearsLeader {
 			return true
 		}
 		select {

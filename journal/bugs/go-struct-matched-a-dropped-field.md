@@ -8,6 +8,7 @@
 
 **Cost.** After the drop, an installed app reads and writes the new field, as it does one that reuses the exact name.
 
-**Open.** While both fields are declared, the member is still refused, because either choice would be wrong for some app: `TestKnownIssueSimilarFieldNameBreaksAnUntaggedStruct`.
+**While both fields are declared,** the member is refused, because either choice would be wrong for some app. Preferring the older field silently misdirects a new app, and preferring the closer spelling an installed one.
+So rules version 4 refuses the change that adds such a field. A rename between two such names that keeps the data now takes a third name in between: `TestSimilarFieldNameCannotBreakAnUntaggedStruct`.
 
 **Test.** `TestStructPrefersADeclaredFieldToADroppedOneOfASimilarName`.

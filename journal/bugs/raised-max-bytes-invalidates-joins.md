@@ -1,4 +1,4 @@
-# Raising `max_bytes` invalidates joins (open)
+# Raising `max_bytes` invalidates joins
 
 **Found by** an independent test of schema changes.
 
@@ -11,7 +11,7 @@ Removing `block_time` likewise fails each put that omits the field.
 The client of bbfbd88 still failed with "expected at most 512". Both SDKs of both releases plan each query themselves, by the proven schema, and have that check.
 So a planner change helps no installed app, and it stays out. A complete one would also need new proof rules for values above 512 bytes, in both SDKs.
 
-**Why it is open.** Only a schema that never has such a field keeps installed apps working.
+**Why it stayed open.** Only a schema that never has such a field keeps installed apps working.
 
 | Option | Obstacle |
 |---|---|
@@ -19,4 +19,7 @@ So a planner change helps no installed app, and it stays out. A complete one wou
 | Refuse a raise only for operands | The cluster does not know them: a join needs no `references`, as the test shows |
 | Accept the previous file | Stored values may already violate it. That needs a new scan task, which is a feature, and apps would still fail until it ends |
 
-**Test.** `TestKnownIssueRaisedMaxBytesInvalidatesJoins`.
+**Fix.** The need for new proof rules was a wrong guess. An indexed string has at most 511 bytes, so it compares with the first 512 bytes of an operand as it does with the whole, for every operator.
+Both SDKs and the prover truncate the operand, and the check of the declared size is gone. Apps with an earlier SDK still have it. A pinned field was never affected, because its key limits it.
+
+**Tests.** `TestJoinSurvivesARaisedMaxBytes`, and the vectors in `long_operands.json`, whose generator compares each operator with a filter of all rows.

@@ -11,11 +11,11 @@ the proven changes.
 **Rejected.** Dropping the endpoint by the unproven genesis list lets one replica remove live endpoints. Counting only the endpoints that respond
 lets a minority decide during a partition.
 A member count of 1 was tried later. It gives the sole member's case its own error, but a refusal is unsigned and any endpoint counts, so the replaced
-replica alone could then end a call while the only voter restarts. It was not kept. A fix has to count only the refusals of proven endpoints.
+replica alone could then end a call while the only voter restarts. It was not kept. The count stays at least 2, and the refusal of the sole member's proven endpoint counts as a majority.
 
-**Cost.** A replaced replica that still runs counts as a refuser. The count is at least 2, so after the replacement of a sole member a refusal is final only
-with the new `cluster.json`. A new client that reads only at a fixed height has not refreshed its endpoints, and counts those of its file.
+**Cost.** A replaced replica that still runs counts as a refuser.
+A new client that reads only at a fixed height has not refreshed its endpoints, and counts those of its file.
 
 **Tests.** `TestRefusalIsFinalWithoutTheEndpointsThatLeft`, `TestMemberCountLeavesOutReplacedGenesisMembers`, and "a refusal is final from a majority of
 the members" in `sdk/typescript/test/client.test.ts`.
-`TestKnownIssueRefusalIsNeverFinalAfterASoleMemberIsReplaced` shows the case of the sole member.
+`TestRefusalIsFinalAfterASoleMemberIsReplaced` shows the case of the sole member.

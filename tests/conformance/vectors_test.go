@@ -124,6 +124,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 		"sequences": generateSequenceVectors, "cursors": generateCursorVectors, "deltas": generateDeltaVectors,
 		"changes": generateChangeVectors, "compact": generateCompactVectors, "planning": generatePlanningVectors,
 		"hidden_fields": generateHiddenFieldVectors, "activity": generateActivityVectors, "key_lists": generateKeyListVectors,
+		"long_operands": generateLongOperandVectors,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

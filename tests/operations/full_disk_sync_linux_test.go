@@ -52,9 +52,8 @@ func stopWithCorruptStateOnAFullDisk(t *testing.T) (f *fixture, paths checkpoint
 	return f, paths, segmentPath
 }
 
-func TestFullDiskDeletesACorruptStateOnlyOnceALeaderExists(t *testing.T) {
-	t.Parallel()
-	f, _, segmentPath := stopWithCorruptStateOnAFullDisk(t)
+// requireDeletionOnlyWithALeader starts the stopped cluster, whose non-voter has to delete segmentPath before it can sync.
+func (f *fixture) requireDeletionOnlyWithALeader(t *testing.T, segmentPath string) {
 	// Two voters suffice for an offer, and elect no leader.
 	requireNoError(t, errors.Join(f.Replicas[0].Start(), f.Replicas[1].Start(), f.Replicas[firstNonVoter].Start()))
 	f.waitForReason(firstNonVoter, "no space left")
@@ -63,6 +62,12 @@ func TestFullDiskDeletesACorruptStateOnlyOnceALeaderExists(t *testing.T) {
 	}
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(firstNonVoter)
+}
+
+func TestFullDiskDeletesACorruptStateOnlyOnceALeaderExists(t *testing.T) {
+	t.Parallel()
+	f, _, segmentPath := stopWithCorruptStateOnAFullDisk(t)
+	f.requireDeletionOnlyWithALeader(t, segmentPath)
 }
 
 func TestFullDiskDeletesTheBaseOfASyncOnlyOnceALeaderExists(t *testing.T) {
@@ -83,31 +88,15 @@ func TestFullDiskDeletesTheBaseOfASyncOnlyOnceALeaderExists(t *testing.T) {
 	requireNoError(t, f.Stop())
 	segmentPath, _ := findLargestSegment(t, f.Replicas[firstNonVoter])
 	limitFreeSpace(t, paths.Data, 128<<10)
-	// Two voters suffice for an offer, and elect no leader.
-	requireNoError(t, errors.Join(f.Replicas[0].Start(), f.Replicas[1].Start(), f.Replicas[firstNonVoter].Start()))
-	f.waitForReason(firstNonVoter, "no space left")
-	if _, err := os.Stat(segmentPath); err != nil {
-		t.Fatalf("a replica without a leader deleted its state: %v", err)
-	}
-	clustertest.StartAll(t, f.Cluster)
-	f.requireAcknowledged(firstNonVoter)
+	f.requireDeletionOnlyWithALeader(t, segmentPath)
 }
 
-// Without a log or a state, a replica knows no voter, so it recognizes no leader.
-func TestKnownIssueCorruptStateWithoutALogKeepsAFullDisk(t *testing.T) {
+func TestFullDiskDeletesACorruptStateWithoutALogOnlyOnceALeaderExists(t *testing.T) {
 	t.Parallel()
 	f, paths, segmentPath := stopWithCorruptStateOnAFullDisk(t)
 	requireNoError(t, os.RemoveAll(paths.Log))
 	limitFreeSpace(t, paths.Data, 64<<10)
-	f.startReplicas(0, 1, 2, 3)
-	requireNoError(t, f.Replicas[firstNonVoter].Start())
-	f.waitForReason(firstNonVoter, "no space left")
-	if _, err := os.Stat(segmentPath); err != nil {
-		t.Fatalf("the corrupt state was deleted, expected the known issue: %v", err)
-	}
-	requireNoError(t, errors.Join(f.Replicas[firstNonVoter].Stop(), os.RemoveAll(paths.State)))
-	clustertest.StartAll(t, f.Cluster)
-	f.requireAcknowledged(firstNonVoter)
+	f.requireDeletionOnlyWithALeader(t, segmentPath)
 }
 
 func TestFullDiskDeletesAReplacedStateAfterARestart(t *testing.T) {

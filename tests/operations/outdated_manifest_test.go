@@ -17,8 +17,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
-// The replaced member's endpoint stays in the client's list, and a final refusal needs both endpoints.
-func TestKnownIssueRefusalIsNeverFinalAfterASoleMemberIsReplaced(t *testing.T) {
+// The replaced member's endpoint stays in the client's list.
+func TestRefusalIsFinalAfterASoleMemberIsReplaced(t *testing.T) {
 	t.Parallel()
 	f := startSoleVoterOfRulesVersion3(t, 1)
 	f.replaceSoleVoter()
@@ -34,8 +34,8 @@ func TestKnownIssueRefusalIsNeverFinalAfterASoleMemberIsReplaced(t *testing.T) {
 	if err := readRetiredHeight(proofjoin.Options{Endpoints: []string{f.getEndpoint(1)}}); !errors.Is(err, proofjoin.ErrNotRetained) || errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("with only the new member's endpoint, error is %v, expected ErrNotRetained before the timeout", err)
 	}
-	if err := readRetiredHeight(proofjoin.Options{}); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("with the outdated manifest, error is %v; if the known issue is fixed, remove it and this test", err)
+	if err := readRetiredHeight(proofjoin.Options{}); !errors.Is(err, proofjoin.ErrNotRetained) || errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("with the outdated manifest, error is %v, expected ErrNotRetained before the timeout", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -53,15 +54,19 @@ func TestUpdateUnderACachedDropDoesNotSkipARedeclaredField(t *testing.T) {
 	})
 }
 
-// This test fails once the change is refused, or the join survives it.
-func TestKnownIssueRaisedMaxBytesInvalidatesJoins(t *testing.T) {
+func TestJoinSurvivesARaisedMaxBytes(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		query := proofjoin.From("notes").Join("author", proofjoin.From("profiles").Where("owner", proofjoin.Equal, proofjoin.Parent("owner"))).Build()
-		cluster.apply(cluster.declareNotes("", `,{"name":"owner","type":"string","max_bytes":512}`))
-		_, err := cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
-		requireSuccess(t, err)
-		cluster.apply(cluster.declareNotes("", `,{"name":"owner","type":"string","max_bytes":513}`))
-		_, err = cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
-		requireClass(t, err, proofjoin.ErrInvalidRequest)
+		cluster.apply(putProfile("ada", "Ada"))
+		for _, maxBytes := range []int{512, 513, 4096} {
+			cluster.apply(cluster.declareNotes("", fmt.Sprintf(`,{"name":"owner","type":"string","max_bytes":%d}`, maxBytes)))
+			cluster.apply(proofjoin.Put("notes", proofjoin.Fields{"id": "a", "owner": "ada"}),
+				proofjoin.Put("notes", proofjoin.Fields{"id": "b", "owner": "ada" + strings.Repeat("\x00", maxBytes-3)}))
+			result, err := cluster.openSession(proofjoin.Options{}).Query(t.Context(), query)
+			requireSuccess(t, err)
+			if page := result.Page(); page.At(0).GetJoin("author").At(0).GetString("name") != "Ada" || !page.At(1).Exists() || page.At(1).GetJoin("author").At(0).Exists() {
+				t.Errorf("with max_bytes %d, expected two notes and an author for only the first", maxBytes)
+			}
+		}
 	})
 }

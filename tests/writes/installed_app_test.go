@@ -1,8 +1,8 @@
 package writes
 
 import (
-	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/proofjoin/proofjoin"
@@ -16,36 +16,47 @@ const (
 	newNameField = `, {"name": "username", "type": "string", "optional": true}`
 )
 
-// putUserAfterRename writes a struct after the schema has gained newNameField, and then been changed to drops and fields.
-func putUserAfterRename(t *testing.T, drops, fields string) (*fixture, error) {
-	f := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, usersSchemaFormat, "", oldNameField)})
-	for _, text := range [][]byte{fmt.Appendf(nil, usersSchemaFormat, "", oldNameField+newNameField), fmt.Appendf(nil, usersSchemaFormat, drops, fields)} {
-		_, err := f.session.Write(t.Context(), f.admin, f.newSetSchema(text))
-		requireNoError(t, err)
-	}
-	_, err := f.session.Write(t.Context(), f.admin, proofjoin.Put("users", struct {
+// putUserAfterChange writes a struct after an attempt to change a schema with initialFields to drops and fields, whose error it returns.
+func putUserAfterChange(t *testing.T, initialFields, drops, fields string) (*fixture, error) {
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, usersSchemaFormat, "", initialFields)})
+	_, changeErr := f.session.Write(t.Context(), f.admin, f.newSetSchema(fmt.Appendf(nil, usersSchemaFormat, drops, fields)))
+	_, err := f.session.FetchSchema(t.Context())
+	requireNoError(t, err)
+	_, err = f.session.Write(t.Context(), f.admin, proofjoin.Put("users", struct {
 		ID       int
 		UserName string
 	}{1, "ann"}))
-	return f, err
+	requireNoError(t, err)
+	return f, changeErr
+}
+
+func (f *fixture) requireUserField(t *testing.T, name string) {
+	result, err := f.session.Query(t.Context(), proofjoin.From("users").Build())
+	requireNoError(t, err)
+	if actual := result.Page().At(0).GetString(name); actual != "ann" {
+		t.Errorf("%s is %q, expected ann", name, actual)
+	}
 }
 
 func TestStructPrefersADeclaredFieldToADroppedOneOfASimilarName(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]struct{ drops, fields string }{"username": {`"users.user_name"`, newNameField}, "user_name": {`"users.username"`, oldNameField}} {
-		f, err := putUserAfterRename(t, change.drops, change.fields)
+		f, err := putUserAfterChange(t, oldNameField+newNameField, change.drops, change.fields)
 		requireNoError(t, err)
-		result, err := f.session.Query(t.Context(), proofjoin.From("users").Build())
-		requireNoError(t, err)
-		if actual := result.Page().At(0).GetString(name); actual != "ann" {
-			t.Errorf("%s is %q, expected ann", name, actual)
-		}
+		f.requireUserField(t, name)
 	}
 }
 
-func TestKnownIssueSimilarFieldNameBreaksAnUntaggedStruct(t *testing.T) {
+func TestSimilarFieldNameCannotBreakAnUntaggedStruct(t *testing.T) {
 	t.Parallel()
-	if _, err := putUserAfterRename(t, "", oldNameField+newNameField); !errors.Is(err, proofjoin.ErrInvalidRequest) {
-		t.Errorf("error is %v, expected the known issue", err)
+	for _, fields := range []string{oldNameField + newNameField, newNameField + oldNameField} {
+		f, err := putUserAfterChange(t, oldNameField, "", fields)
+		if err == nil || !strings.Contains(err.Error(), `new field "username" differs from "user_name" only in case or underscores`) {
+			t.Errorf("error is %v, expected the refusal of the new field", err)
+		}
+		f.requireUserField(t, "user_name")
 	}
+	f, err := putUserAfterChange(t, oldNameField, `"users.user_name"`, newNameField)
+	requireNoError(t, err)
+	f.requireUserField(t, "username")
 }

@@ -318,7 +318,8 @@ func (c *call) isRefusalFinal(refusal *Failure) bool {
 	if refusalCount < minRefusalCount || c.mayUseLoadBalancers() && refusalCount < maxRefuserCount {
 		return false
 	}
-	return len(refusers) >= min(c.table.memberCount/2+1, maxRefuserCount) && (c.preferred == nil || refusers[c.preferred])
+	hasMajority := len(refusers) >= min(c.table.memberCount/2+1, maxRefuserCount) || refusers[c.table.findByName(c.table.soleMember)]
+	return hasMajority && (c.preferred == nil || refusers[c.preferred])
 }
 
 // close leaves the queue, and gives up the attempts. cause is the error of the call's context, or nil.

@@ -30,14 +30,39 @@ func (e *exchange) abortAfter(delay time.Duration) {
 // discardUnsentBytes makes the close of the socket a reset. After an orderly close, the kernel would still send the rest
 // of the request, and so take the uplink from the next attempt.
 func (e *exchange) discardUnsentBytes() {
-	if stored := e.connection.Load(); stored != nil {
-		connection := *stored
-		if encrypted, isTLS := connection.(*tls.Conn); isTLS {
-			connection = encrypted.NetConn()
-		}
-		if socket, isTCP := connection.(*net.TCPConn); isTCP {
-			_ = socket.SetLinger(0) // An error means that it is closed already.
-		}
+	if socket, isTCP := e.getSocket().(*net.TCPConn); isTCP {
+		_ = socket.SetLinger(0) // An error means that it is closed already.
+	}
+}
+
+// getSocket returns the connection below TLS, or nil if the request has none.
+func (e *exchange) getSocket() net.Conn {
+	stored := e.connection.Load()
+	if stored == nil {
+		return nil
+	} else if encrypted, isTLS := (*stored).(*tls.Conn); isTLS {
+		return encrypted.NetConn()
+	}
+	return *stored
+}
+
+func (e *exchange) recordWrittenHeaders() {
+	e.hasWrittenHeaders.Store(true)
+	if deadline := &e.target.blockedDeadline; deadline.Load() != 0 {
+		deadline.Store(0)
+	}
+}
+
+// closeIfBlocked ends an HTTP/2 connection whose send buffer stays full. net/http gives it to every new request, even to one
+// that would be its last. A slow upload lets headers pass between its frames.
+func (e *exchange) closeIfBlocked(now instant) {
+	socket, deadline := e.getSocket(), &e.target.blockedDeadline
+	if socket == nil || e.hasWrittenHeaders.Load() || e.hasEnded.Load() {
+		return
+	}
+	deadline.CompareAndSwap(0, int64(max(e.start+minBlockedTimeout, e.transferDeadline)))
+	if current := deadline.Load(); current != 0 && now >= instant(current) && deadline.CompareAndSwap(current, 0) {
+		go func() { _ = socket.Close() }() // Close waits for the blocked write, and the caller holds Pool.mutex.
 	}
 }
 
@@ -47,6 +72,7 @@ func (e *exchange) replaceIfSilent(now instant) {
 	if now < max(e.start, instant(e.progressTime.Load()))+silenceTimeout || e.isLongPoll {
 		return
 	}
+	e.closeIfBlocked(now)
 	if e.start > e.target.retireTime {
 		e.target.retireTime = now
 		e.target.isRetiring.Store(true)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -124,12 +125,20 @@ func TestSlowResponseArrivesOnAReplacedHTTP2Connection(t *testing.T) {
 	})
 }
 
-// droppableConnection gets no ACK once isDropped is set. A write that then exceeds freeBufferBytes calls blockWrite.
+// droppableConnection gets no ACK once isDropped is set. A write that then exceeds freeBufferBytes calls onBlock,
+// and lasts until Close.
 type droppableConnection struct {
 	net.Conn
 	isDropped       atomic.Bool
 	freeBufferBytes int
-	blockWrite      func()
+	onBlock         func()
+	closed          context.Context
+	onClose         func()
+}
+
+func (c *droppableConnection) Close() error {
+	c.onClose()
+	return c.Conn.Close()
 }
 
 func (c *droppableConnection) Write(data []byte) (int, error) {
@@ -139,12 +148,13 @@ func (c *droppableConnection) Write(data []byte) (int, error) {
 	if c.freeBufferBytes -= len(data); c.freeBufferBytes >= 0 {
 		return len(data), nil
 	}
-	c.blockWrite()
+	c.onBlock()
+	<-c.closed.Done()
 	return 0, net.ErrClosed
 }
 
 // This test uses real time, because a wait for net/http's write mutex stops the clock of synctest.
-func TestKnownIssueHTTP2ConnectionWithAFullSendBufferIsNotReplaced(t *testing.T) {
+func TestHTTP2ConnectionWithAFullSendBufferIsReplaced(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "valid") }))
 	server.EnableHTTP2 = true
@@ -155,7 +165,8 @@ func TestKnownIssueHTTP2ConnectionWithAFullSendBufferIsNotReplaced(t *testing.T)
 	connections, base := make(chan *droppableConnection, 16), server.Client().Transport.(*http.Transport)
 	base.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
-		connection := &droppableConnection{Conn: socket, freeBufferBytes: 30_000, blockWrite: func() { onBlock(); <-t.Context().Done() }}
+		connection := &droppableConnection{Conn: socket, freeBufferBytes: 30_000, onBlock: onBlock}
+		connection.closed, connection.onClose = context.WithCancel(t.Context())
 		connections <- connection
 		return connection, err
 	}
@@ -169,11 +180,14 @@ func TestKnownIssueHTTP2ConnectionWithAFullSendBufferIsNotReplaced(t *testing.T)
 	(<-connections).isDropped.Store(true)
 	go offerBurst(t.Context(), pool, 1, 60_000)
 	<-blocked.Done()
+	var calls sync.WaitGroup
 	for range 8 {
-		go offerBurst(t.Context(), pool, 1, 100)
+		calls.Go(func() {
+			if err := call(t.Context(), pool, ""); err != nil {
+				t.Errorf("error is %v, expected a response on a new connection", err)
+			}
+		})
 		time.Sleep(500 * time.Millisecond)
 	}
-	if len(connections) > 0 {
-		t.Error("the connection was replaced, expected the known issue")
-	}
+	calls.Wait()
 }

@@ -15,6 +15,8 @@ const (
 	// After lossTimeout an attempt may be lost, and after silenceTimeout its connection may be dead.
 	lossTimeout    = time.Second
 	silenceTimeout = 2 * time.Second
+	// minBlockedTimeout is the least time for which a connection may refuse the headers of all requests.
+	minBlockedTimeout = 5 * time.Second
 	// A call that has been unanswered for twice silenceTimeout hedges at each searchInterval, up to maxSearchWidth
 	// pending attempts. If half of the endpoints are silent, so are all of those in 0.02% of the calls.
 	searchInterval = 400 * time.Millisecond

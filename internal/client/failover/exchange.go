@@ -30,6 +30,8 @@ type address struct {
 	// isRetiring makes the next request the last on its connection. That replaces an HTTP/2 connection, which a busy
 	// client never leaves idle, without ending its other streams.
 	isRetiring atomic.Bool
+	// blockedDeadline is the instant at which closeIfBlocked acts, or 0 if the last event was a write of headers.
+	blockedDeadline atomic.Int64
 }
 
 // exchange is the HTTP request of an attempt. Its goroutine sets the last four fields, and then hands it to the call.
@@ -41,19 +43,21 @@ type exchange struct {
 	// isLongPoll means that the replica holds the request, so its silence says nothing about the connection.
 	isLongPoll bool
 	// callDeadline is zero unless the request carries writes.
-	callDeadline  time.Time
-	cancel        context.CancelFunc
-	connection    atomic.Pointer[net.Conn]
-	hasEnded      atomic.Bool
-	isMultiplexed bool
-	response      *Response
-	err           *Failure
+	callDeadline      time.Time
+	cancel            context.CancelFunc
+	connection        atomic.Pointer[net.Conn]
+	hasEnded          atomic.Bool
+	hasWrittenHeaders atomic.Bool
+	isMultiplexed     bool
+	response          *Response
+	err               *Failure
 }
 
 func (e *exchange) run(ctx context.Context, path string, body []byte) {
 	defer e.hasEnded.Store(true)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn: func(info httptrace.GotConnInfo) { e.connection.Store(&info.Conn) },
+		GotConn:      func(info httptrace.GotConnInfo) { e.connection.Store(&info.Conn) },
+		WroteHeaders: e.recordWrittenHeaders,
 	})
 	requestURL := *e.target.baseURL
 	requestURL.Path = strings.TrimSuffix(requestURL.Path, "/") + path

@@ -289,7 +289,7 @@ func TestRefusalIsFinalWithoutTheEndpointsThatLeft(t *testing.T) {
 	for refuserCount, expected := range []failover.Kind{failover.Unreachable, failover.Unreachable, failover.Unreachable, failover.Refused} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newFleet(t, 4, 4)
-			if err := pool.SetEndpoints([]string{"http://r0", "http://r1", "http://r2", "http://r3", "http://r4", "http://r5"}, 4); err != nil {
+			if err := pool.SetEndpoints(api.EndpointList{Endpoints: []string{"http://r0", "http://r1", "http://r2", "http://r3", "http://r4", "http://r5"}, MemberCount: 4}); err != nil {
 				t.Fatal(err)
 			}
 			replicas.setFault(6, answerAfter(0, "", errors.New("connection refused")))

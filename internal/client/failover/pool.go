@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 // localEndpoint stands for the endpoint in the failure of a call that sent nothing.
@@ -88,14 +90,15 @@ func NewPool(ctx context.Context, config Config) (*Pool, error) {
 	}
 	pool := &Pool{config: config, ctx: ctx, origin: time.Now().Add(-time.Hour)}
 	pool.table = table{config: &pool.config, budget: maxBudget, lastRoute: uint32(config.Random() * math.MaxUint32)}
-	return pool, pool.SetEndpoints(config.Endpoints, len(config.Endpoints))
+	return pool, pool.SetEndpoints(api.EndpointList{Endpoints: config.Endpoints, MemberCount: len(config.Endpoints)})
 }
 
 func (p *Pool) readClock() instant { return time.Since(p.origin) }
 
 // SetEndpoints replaces Config.Endpoints, and keeps what the pool knows of those that stay. If the set
-// changes, the active endpoints are chosen anew. A refusal is final if it comes from a majority of memberCount.
-func (p *Pool) SetEndpoints(names []string, memberCount int) error {
+// changes, the active endpoints are chosen anew.
+func (p *Pool) SetEndpoints(list api.EndpointList) error {
+	names := list.Endpoints
 	if len(names) == 0 {
 		return errors.New("the list of endpoints is empty")
 	}
@@ -115,7 +118,8 @@ func (p *Pool) SetEndpoints(names []string, memberCount int) error {
 		}
 		endpoints = slices.Insert(endpoints, len(endpoints)-int(p.config.Random()*float64(len(endpoints)+1)), target)
 	}
-	if t.memberCount = memberCount; isChanged {
+	t.memberCount, t.soleMember = list.MemberCount, list.SoleMember
+	if isChanged {
 		t.endpoints = endpoints
 	}
 	return nil

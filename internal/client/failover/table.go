@@ -28,9 +28,10 @@ type instant = time.Duration
 // which has no clock, goroutine or I/O of its own. Pool.mutex guards both.
 type table struct {
 	config *Config
-	// endpoints is in random order. memberCount of them have not left the cluster.
+	// endpoints is in random order. memberCount and soleMember are those of api.EndpointList.
 	endpoints   []*endpoint
 	memberCount int
+	soleMember  string
 	// cursor is the active position at which the next first attempt starts to look.
 	cursor    int
 	budget    int

@@ -77,25 +77,34 @@ func (r *EndpointsResponse) RecordGenesis(configured []string, knownGenesis map[
 	}
 }
 
+// EndpointList is where a client sends its requests, and whose refusals are final.
+type EndpointList struct {
+	Endpoints []string
+	// MemberCount leaves out the replaced genesis members. A change names those only by their indexes, so their endpoints stay.
+	// The configured ones may lack them already, so it is at least the number of proven members, and at least 2.
+	MemberCount int
+	// SoleMember is the proven endpoint of the only member, or empty.
+	SoleMember string
+}
+
 // ListEndpoints returns configured with the membership changes in proof applied. If no element of
 // configured is a member's own endpoint, it names load balancers, and is returned as it is. knownGenesis accumulates the
 // elements of configured that any response has had in GenesisEndpoints, so that a false list cannot remove proven endpoints.
-//
-// A change names a replaced genesis member only by its index, so that endpoint stays. memberCount leaves those
-// out. configured may lack them already, so it is at least the number of proven members, and at least 2.
-func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string, knownGenesis map[string]bool, voterCount int) (_ []string, memberCount int, _ error) {
+func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string, knownGenesis map[string]bool, voterCount int) (EndpointList, error) {
 	r.RecordGenesis(configured, knownGenesis)
+	unchanged := EndpointList{Endpoints: configured, MemberCount: len(configured)}
 	entries, err := proof.Lookup(nil, MembershipTree, [][]byte{[]byte(MembershipKey)}, trie.AllParts)
 	if err != nil || entries[0].Key == nil {
-		return configured, len(configured), err
+		return unchanged, err
 	}
 	var document membershipDocument
 	if err := json.Unmarshal(entries[0].GetPart(0), &document); err != nil {
-		return nil, 0, fmt.Errorf("%w: membership document: %w", ErrUnknownVersion, err)
+		return EndpointList{}, fmt.Errorf("%w: membership document: %w", ErrUnknownVersion, err)
 	}
 	namesMember := len(knownGenesis) > 0
 	endpoints, endpointsByIndex := slices.Clone(configured), map[uint32]string{}
 	isNonVoter, replacedGenesisCount := map[uint32]bool{}, 0
+	var lastVoter string
 	removeMember := func(index uint32) {
 		if removed, isProven := endpointsByIndex[index]; isProven {
 			endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == removed })
@@ -111,6 +120,8 @@ func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string
 		}
 		if delete(isNonVoter, member.Index); member.Role == "non-voter" {
 			isNonVoter[member.Index] = true
+		} else if member.Role == "voter" {
+			lastVoter = member.Endpoint
 		}
 		if member.Role == "removed" {
 			removeMember(member.Index)
@@ -119,7 +130,12 @@ func (r *EndpointsResponse) ListEndpoints(proof trie.Reader, configured []string
 		}
 	}
 	if !namesMember || len(endpoints) == 0 {
-		return configured, len(configured), nil
+		return unchanged, nil
 	}
-	return endpoints, min(len(endpoints), max(len(endpoints)-replacedGenesisCount, voterCount+len(isNonVoter), 2)), nil
+	memberCount := max(len(endpoints)-replacedGenesisCount, voterCount+len(isNonVoter))
+	list := EndpointList{Endpoints: endpoints, MemberCount: min(len(endpoints), max(memberCount, 2))}
+	if memberCount == 1 && slices.Contains(endpoints, lastVoter) {
+		list.SoleMember = lastVoter
+	}
+	return list, nil
 }

@@ -51,8 +51,8 @@ func TestEndpointsFollowOnlyProvenChanges(t *testing.T) {
 		if test.changes != nil {
 			reader.document = `{"version":1,"changes":[` + strings.Join(test.changes, ",") + `]}`
 		}
-		if actual, _, err := response.ListEndpoints(reader, strings.Fields(test.configured), map[string]bool{}, 2); err != nil || !slices.Equal(actual, strings.Fields(test.expected)) {
-			t.Errorf("%q after %v is %q with error %v, expected %q", test.configured, test.changes, actual, err, test.expected)
+		if actual, err := response.ListEndpoints(reader, strings.Fields(test.configured), map[string]bool{}, 2); err != nil || !slices.Equal(actual.Endpoints, strings.Fields(test.expected)) {
+			t.Errorf("%q after %v is %q with error %v, expected %q", test.configured, test.changes, actual.Endpoints, err, test.expected)
 		}
 	}
 }
@@ -66,17 +66,19 @@ func TestMemberCountLeavesOutReplacedGenesisMembers(t *testing.T) {
 	for _, test := range []struct {
 		configured, changes  string
 		voterCount, expected int
+		soleMember           string
 	}{
-		{"a b c d", eForA, 4, 4},
-		{"a b c d", eForA, 1, 4},
-		{"b c d e", eForA + addF, 4, 5},
-		{"b e", eForA, 1, 2},
-		{"e", eForA, 4, 1},
-		{"balancer1 balancer2 balancer3", eForA, 1, 3},
+		{"a b c d", eForA, 4, 4, ""},
+		{"a b c d", eForA, 1, 4, ""},
+		{"b c d e", eForA + addF, 4, 5, ""},
+		{"b e", eForA, 1, 2, "e"},
+		{"b", eForA + addF, 1, 2, ""},
+		{"e", eForA, 4, 1, ""},
+		{"balancer1 balancer2 balancer3", eForA, 1, 3, ""},
 	} {
 		reader := documentReader{document: `{"changes":[` + test.changes + `]}`}
-		if _, actual, err := response.ListEndpoints(reader, strings.Fields(test.configured), map[string]bool{}, test.voterCount); err != nil || actual != test.expected {
-			t.Errorf("%+v: the member count is %d with error %v", test, actual, err)
+		if actual, err := response.ListEndpoints(reader, strings.Fields(test.configured), map[string]bool{}, test.voterCount); err != nil || actual.MemberCount != test.expected || actual.SoleMember != test.soleMember {
+			t.Errorf("%+v: the list is %+v with error %v", test, actual, err)
 		}
 	}
 }
@@ -85,8 +87,8 @@ func TestFalseGenesisListDoesNotRemoveProvenEndpoints(t *testing.T) {
 	reader := documentReader{document: `{"changes":[{"member":{"index":1,"role":"voter","endpoint":"b"},"replaces":0}]}`}
 	knownGenesis := map[string]bool{}
 	for index, response := range []api.EndpointsResponse{{GenesisEndpoints: [][]byte{[]byte("a")}}, {}} {
-		if actual, _, err := response.ListEndpoints(reader, []string{"a"}, knownGenesis, 1); err != nil || !slices.Equal(actual, []string{"a", "b"}) {
-			t.Errorf("response %d gives %q with error %v, expected a and b", index, actual, err)
+		if actual, err := response.ListEndpoints(reader, []string{"a"}, knownGenesis, 1); err != nil || !slices.Equal(actual.Endpoints, []string{"a", "b"}) {
+			t.Errorf("response %d gives %q with error %v, expected a and b", index, actual.Endpoints, err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
@@ -83,6 +84,29 @@ func checkFieldNamesRemain(current, next *Catalog) error {
 			if previous != nil && slices.ContainsFunc(previous.Fields, func(field *schema.Field) bool { return field.Name == embedded.Name }) {
 				return fmt.Errorf("%w: collection %q: embedded value %q has the name of a dropped field, which apps may still read; choose another name",
 					schema.ErrInvalidSchema, declared.Name, embedded.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// checkNewFieldNamesDiffer fails if next adds a field beside one of current whose name differs only in case or underscores.
+// The Go SDK ignores both when it matches a struct without tags, so an installed app would lose its field.
+func checkNewFieldNamesDiffer(current, next *Catalog) error {
+	foldName := func(field *schema.Field) string { return strings.ToLower(strings.ReplaceAll(field.Name, "_", "")) }
+	for _, declared := range next.Declared.Collections {
+		previous := findCollection(current.Declared, declared.Name)
+		if previous == nil {
+			continue
+		}
+		// New fields follow the stored ones.
+		retainedNames := map[string]string{}
+		for _, field := range declared.VisibleFields {
+			if field.Number < len(previous.Fields) {
+				retainedNames[foldName(field)] = field.Name
+			} else if similar, found := retainedNames[foldName(field)]; found {
+				return fmt.Errorf("%w: collection %q: new field %q differs from %q only in case or underscores, which installed Go apps cannot distinguish; choose another name",
+					schema.ErrInvalidSchema, declared.Name, field.Name, similar)
 			}
 		}
 	}

@@ -61,6 +61,9 @@ func (c *Catalog) Revise(proposed *schema.Schema, clusterID certificate.ClusterI
 	next, err := c.Change(proposed)
 	switch {
 	case err == nil && isCurrent && !next.IsEqual(c):
+		if err := checkNewFieldNamesDiffer(c, next); err != nil {
+			return nil, err
+		}
 		next.RevisionHeight = height
 		return next, next.compileSchemas()
 	case err == nil && next.Declared.Hash == c.Declared.Hash:

@@ -184,6 +184,8 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 		c.answerQuery(&m)
 	case m.kind == kindFetch:
 		c.acceptFetch(&m)
+	case m.kind == kindHeartbeat && c.position.Index == 0:
+		c.recovery.heartbeatExpiry = c.now.Monotonic + election.Timeout
 	case c.raft.node == nil:
 	case m.kind == kindAnswer:
 		c.handleAnswer(&m)

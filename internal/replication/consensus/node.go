@@ -391,7 +391,8 @@ func (n *Node) publishState(fetches []Fetch) error {
 	n.mutex.Unlock()
 
 	previous := n.reported
-	if status.Phase == previous.Phase && status.Voter == previous.Voter && status.HasLeader == previous.HasLeader && status.Leader == previous.Leader {
+	if status.Phase == previous.Phase && status.Voter == previous.Voter && status.HasLeader == previous.HasLeader && status.Leader == previous.Leader &&
+		status.HearsLeader == previous.HearsLeader {
 		return nil
 	}
 	n.reported = status

@@ -55,6 +55,8 @@ type recovery struct {
 	// replacementEnd is the index of the entry that removed this replica's previous id, or 0. The cluster
 	// tolerates the loss of another disk only once a commit index that includes it is durable.
 	replacementEnd uint64
+	// heartbeatExpiry is the time until which a heartbeat shows a replica without a position that a leader exists.
+	heartbeatExpiry time.Duration
 	// restore is the position that the running or next reset installs, and
 	// requestedRestore the argument of a Restore call that has not begun.
 	restore, requestedRestore Position

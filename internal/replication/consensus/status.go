@@ -38,6 +38,8 @@ type Status struct {
 	Leader      uint32
 	Term        uint64
 	Incarnation uint32
+	// HearsLeader takes the place of HasLeader while the replica has neither a log nor a state, and so follows no leader.
+	HearsLeader bool
 	// ReplicaCount includes the non-voters.
 	ReplicaCount int
 	// BlockInterval is CoreConfig.BlockInterval, or its default for ReplicaCount.
@@ -58,7 +60,7 @@ func (c *Core) GetStatus() Status {
 		Phase: PhaseActive, Voter: member.Role == RoleVoter, Term: c.disk.state.Term, Incarnation: c.disk.state.Incarnation,
 		CommitIndex: c.position.Index, Height: c.position.Height, Timestamp: c.position.Timestamp, ReplicaCount: c.replicaCount,
 		ClockFault: c.getClockFault(), LostVoterWarning: c.getLostVoterWarning(), IsSoleVoter: c.isSoleVoter(), ChangeCount: c.position.Membership.ChangeCount,
-		BlockInterval: c.getBlockInterval(),
+		BlockInterval: c.getBlockInterval(), HearsLeader: c.position.Index == 0 && c.now.Monotonic < c.recovery.heartbeatExpiry,
 	}
 	switch {
 	case member.Role == RoleNone && member.Incarnation > 0:

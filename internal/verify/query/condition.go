@@ -10,7 +10,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// maxOperandBytes is the length of the longest string that an index key can hold.
+// maxOperandBytes exceeds the length of each string that an index key can hold.
 const maxOperandBytes = trie.MaxKeyBytes / 2
 
 // condition is a planned Condition. Its operand is a list of key components, which has at most one
@@ -113,8 +113,6 @@ func (p planner) planFieldOperand(n *node, c *condition, where Condition) (err e
 		return fmt.Errorf("field %q has type %v, expected %v", c.field.Name, c.field.Type, expectedType)
 	case (c.field.Type == schema.StringArray) != (c.op == In && c.sibling == nil):
 		return fmt.Errorf(`field %q has type %v, but a string array is the operand exactly if op is "in" with "parent"`, c.field.Name, c.field.Type)
-	case expectedType == schema.String && c.field.MaxBytes > maxOperandBytes:
-		return fmt.Errorf("field %q has max_bytes %d, expected at most %d", c.field.Name, c.field.MaxBytes, maxOperandBytes)
 	}
 	return nil
 }

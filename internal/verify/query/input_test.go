@@ -72,7 +72,6 @@ func TestInvalidTemplatesAreExplained(t *testing.T) {
 		where(`{"field":"owner","op":"in","value":[]},{"field":"id","op":"in","value":[]}`):                              "at most one",
 		where(`{"field":"owner","parameter":"p"},{"field":"created_at","parameter":"p"}`):                                "another type",
 		join(`"collection":"users","where":[{"field":"id","parent":"created_at"}]`):                                      `field "join[0].where[0]": field "created_at" has type timestamp`,
-		join(`"collection":"users","where":[{"field":"id","parent":"text"}]`):                                            "has max_bytes 4096",
 		join(`"collection":"users"},{"name":"j","collection":"users"`):                                                   "already in use",
 		join(`"collection":"users","limit":1000`):                                                                        "cost limit exceeded",
 		`{` + byOwner + strings.Repeat(`,"join":[{"name":"j","collection":"users"`, 80) + strings.Repeat(`}]`, 80) + `}`: "nesting exceeds",

@@ -158,7 +158,7 @@ func (p *joinProver) visitRow(parent *joinStep, key, body []byte, parts [][]byte
 		if step.field.BodyIndex < 0 {
 			arena = append(arena, parent.collection.ReadKeyComponent(step.field, key)...)
 		} else if value := step.field.ReadBodyValue(body); value != nil {
-			arena = step.field.Type.AppendComponent(arena, value)
+			arena = appendOperand(arena, step.field.Type, value)
 		} else {
 			continue
 		}

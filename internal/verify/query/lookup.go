@@ -143,7 +143,7 @@ func (b *keyBuilder) buildKey(e *Executor, parent *row) []byte {
 	if b.field.BodyIndex < 0 {
 		arena = append(arena, b.node.parent.collection.ReadKeyComponent(b.field, parent.key)...)
 	} else if value := b.field.ReadBodyValue(parent.getBody()); value != nil {
-		arena = b.field.Type.AppendComponent(arena, value)
+		arena = appendOperand(arena, b.field.Type, value)
 	} else {
 		return nil
 	}

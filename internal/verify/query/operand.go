@@ -8,6 +8,12 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
+// appendOperand appends the key component of value, truncated to maxOperandBytes. Each indexed string is shorter than
+// that, so it compares with the truncated value as it does with the whole.
+func appendOperand(destination []byte, valueType schema.Type, value []byte) []byte {
+	return valueType.AppendComponent(destination, value[:min(len(value), maxOperandBytes)])
+}
+
 // appendField appends the key component of a scalar field of r, a row of collection. It reports
 // whether the field is present.
 func appendField(destination []byte, collection *schema.Collection, field *schema.Field, r *row) ([]byte, bool) {
@@ -15,7 +21,7 @@ func appendField(destination []byte, collection *schema.Collection, field *schem
 		return append(destination, collection.ReadKeyComponent(field, r.key)...), true
 	}
 	if value := field.ReadBodyValue(r.getBody()); value != nil {
-		return field.Type.AppendComponent(destination, value), true
+		return appendOperand(destination, field.Type, value), true
 	}
 	return destination, false
 }
@@ -48,7 +54,7 @@ func (e *Executor) getElements(n *node, parent *row) [][]byte {
 	case c.field != nil:
 		for element := range c.field.ReadBodyValue(parent.getBody()).Elements() {
 			start := len(e.arena)
-			e.arena = schema.String.AppendComponent(e.arena, element)
+			e.arena = appendOperand(e.arena, schema.String, element)
 			e.elements = append(e.elements, e.getStored(start))
 		}
 	default:

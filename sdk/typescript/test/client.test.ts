@@ -241,6 +241,20 @@ test("a refusal is final from a majority of the members, whether or not cluster.
   }
 });
 
+test("the refusal of a sole member is final, and that of the member which it replaced is not", async () => {
+  const genesis = ["http://0.invalid"];
+  const changes = [{ member: { index: 1, role: "voter", endpoint: "http://1.invalid" }, replaces: 0 }];
+  const { urls, memberCount, soleMember } = applyChanges(genesis, genesis, changes, 1);
+  for (const [behaviors, code] of [
+    [[resetConnection, refuseWith(5, 410)], "not_retained"],
+    [[refuseWith(5, 410), resetConnection], "unavailable"],
+  ] as const) {
+    const { pool, call } = createMockPool([...behaviors]);
+    pool.setEndpoints(urls, memberCount, soleMember);
+    await assert.rejects(call(code === "unavailable" ? 500 : 10_000), { code });
+  }
+});
+
 test("the retry of an aged root does not wait behind the responses to earlier hedges", async () => {
   let requestCount = 0;
   const verifiedIndexes: number[] = [];

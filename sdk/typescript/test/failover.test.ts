@@ -250,14 +250,17 @@ for (const endpoints of [["http://balancer"], ["http://r0", "http://r1", "http:/
 }
 
 // `fetch` cannot close idle connections, so each attempt discards one.
-test("known issue: a write request times out on six dropped idle connections", async (context) => {
-  const advanceTime = mockTime(context);
-  let droppedCount = 6;
-  const fetch = limitConnections(6, () => (droppedCount-- > 0 ? neverAnswer() : Promise.resolve(new Response("valid"))));
-  const pool = createPool(["http://balancer"], fetch);
-  for (const expected of [false, true]) {
-    const outcome = startCall(pool, { isWrite: true });
-    await advanceTime(performance.now() + TIMEOUT_MS);
-    assert.equal(await outcome, expected, "if the known issue is fixed, remove it and this test");
-  }
-});
+for (const isWrite of [false, true]) {
+  test(`a ${isWrite ? "write" : "read"} outlasts six dropped idle connections`, async (context) => {
+    const advanceTime = mockTime(context);
+    let droppedCount = 6;
+    const fetch = limitConnections(6, () => (droppedCount-- > 0 ? neverAnswer() : Promise.resolve(new Response("valid"))));
+    const pool = createPool(["http://balancer"], fetch);
+    for (const limitMs of [6000, 1]) {
+      const start = performance.now();
+      const elapsedMs = startCall(pool, { isWrite }).then((isAnswered) => (isAnswered ? performance.now() - start : Infinity));
+      await advanceTime(start + TIMEOUT_MS);
+      assert.ok((await elapsedMs) <= limitMs, `the call took ${await elapsedMs} ms, expected at most ${limitMs}`);
+    }
+  });
+}

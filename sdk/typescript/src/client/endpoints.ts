@@ -37,13 +37,14 @@ interface MembershipChange {
  *
  * A change names a replaced genesis member only by its index, so that endpoint stays. `memberCount` leaves those out.
  * `configured` may lack them already, so it is at least the number of proven members, and at least 2.
+ * `soleMember` is the proven endpoint of the only member.
  */
 export function applyChanges(
   configured: readonly string[],
   genesis: readonly string[],
   changes: readonly MembershipChange[],
   voterCount: number,
-): { urls: readonly string[]; memberCount: number } {
+): { urls: readonly string[]; memberCount: number; soleMember?: string | undefined } {
   const nonVoters = new Set<number>();
   let replacedGenesisCount = 0;
   const endpoints = new Set(configured);
@@ -59,9 +60,11 @@ export function applyChanges(
   }
   const namesMember = [...genesis, ...endpointsByIndex.values()].some((endpoint) => configured.includes(endpoint));
   if (!namesMember || endpoints.size === 0) return { urls: configured, memberCount: configured.length };
+  const memberCount = Math.max(endpoints.size - replacedGenesisCount, voterCount + nonVoters.size);
   return {
     urls: [...endpoints],
-    memberCount: Math.min(endpoints.size, Math.max(endpoints.size - replacedGenesisCount, voterCount + nonVoters.size, 2)),
+    memberCount: Math.min(endpoints.size, Math.max(memberCount, 2)),
+    soleMember: memberCount === 1 ? changes.filter(({ member }) => member.role === "voter").pop()?.member.endpoint : undefined,
   };
 }
 
@@ -133,7 +136,7 @@ export class EndpointFollower {
           throw new ProofjoinError("stale_root", `the height is ${header.height}, expected at least ${minHeight}`);
         const entry = proof.getTree("$membership").lookup("m", ALL_PARTS);
         const { changes } = entry ? (JSON.parse(decodeUtf8(getPart(entry, 0))) as { changes: MembershipChange[] | null }) : {};
-        const { urls, memberCount } = applyChanges(
+        const { urls, memberCount, soleMember } = applyChanges(
           this.configured,
           this.knownGenesis,
           changes ?? [],
@@ -144,7 +147,7 @@ export class EndpointFollower {
         this.epoch = header.epoch;
         this.dueTime = connection.clock.getMonotonicTime() + REFRESH_INTERVAL_MS;
         this.height = header.height;
-        connection.pool.setEndpoints(endpoints, memberCount);
+        connection.pool.setEndpoints(endpoints, memberCount, soleMember && resolveEndpoints([soleMember], "listed")[0]);
       };
       return { body: startRootRequest({ minHeight, knownHeight }).finish(), verify };
     };

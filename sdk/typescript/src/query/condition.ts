@@ -1,12 +1,12 @@
 // Conditions and their operands, as in docs/spec/query.md, "Template".
 import type { Binary } from "../bytes.js";
 import { rejectRequest } from "../errors.js";
+import { MAX_OPERAND_BYTES } from "../verifier/document.js";
 import type { Collection, Field } from "../verifier/schema.js";
 import { encodeComponent, encodeValue, type FieldType } from "../verifier/value.js";
 import type { Operand, PlanNode, Predicate } from "./plan_node.js";
 import { type Condition, MAX_LIST_LENGTH } from "./template.js";
 
-export const MAX_OPERAND_BYTES = 512;
 const EQUALITIES: readonly string[] = ["eq", "in", "absent"];
 const BOUNDS: readonly string[] = ["gt", "ge", "lt", "le", "prefix", "present"];
 
@@ -85,9 +85,6 @@ function compileOperand(condition: Condition, expected: ParameterType, scope: Op
 
 function checkOperandField(field: Field, type: FieldType, path: string): Field {
   if (field.type !== type) rejectRequest(`${path}: the operand ${field.name} has type ${field.type}, expected ${type}`);
-  if (type.startsWith("string") && field.max_bytes > MAX_OPERAND_BYTES) {
-    rejectRequest(`${path}: the operand ${field.name} has max_bytes ${field.max_bytes}, expected at most ${MAX_OPERAND_BYTES}`);
-  }
   return field;
 }
 

@@ -1,10 +1,9 @@
 // Positions and cursors, as in docs/spec/query.md.
 import type { Binary } from "../bytes.js";
 import { rejectRequest } from "../errors.js";
-import { skipColumn } from "../verifier/document.js";
+import { MAX_OPERAND_BYTES, skipColumn } from "../verifier/document.js";
 import type { Column } from "../verifier/schema.js";
 import { decodeComponent } from "../verifier/value.js";
-import { MAX_OPERAND_BYTES } from "./condition.js";
 import type { PlanNode } from "./plan_node.js";
 
 const HAS_POSITION = 1;

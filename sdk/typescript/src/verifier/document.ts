@@ -5,6 +5,8 @@ import type { Collection, Column, Field, Index } from "./schema.js";
 import { copyValue, decodeComponent, decodeInt, decodeValue, encodeComponent, encodeValue, skipComponent, splitElements } from "./value.js";
 
 const MAX_BODY_BYTES = 131072;
+/** Each indexed string is shorter, so it compares with an operand that is truncated to this length as it does with the whole. */
+export const MAX_OPERAND_BYTES = 512;
 
 /** Field values by name. `null` and `undefined` are absent. */
 export type Fields = Readonly<Record<string, unknown>>;
@@ -40,8 +42,9 @@ export class Document {
   getComponents(field: Field): Binary[] {
     const value = this.values[field.number];
     if (!value) return [];
-    if (field.type === "string_array") return splitElements(value).map((element) => encodeComponent("string", element));
-    return [(this.components[field.number] ??= encodeComponent(field.type, value))];
+    if (field.type === "string_array")
+      return splitElements(value).map((element) => encodeComponent("string", element.slice(0, MAX_OPERAND_BYTES)));
+    return [(this.components[field.number] ??= encodeComponent(field.type, value.slice(0, MAX_OPERAND_BYTES)))];
   }
 
   /** Returns a new row of the present fields. The rows of one document share their strings, and no object. */

@@ -110,6 +110,13 @@ export class Call<T> {
     return this.table.endpoints.length < MIN_REFUSAL_COUNT;
   }
 
+  /** A NAT may have dropped all idle connections to the only endpoint. `fetch` cannot close them, and each attempt uses up one. */
+  private get searchesConnections(): boolean {
+    const { endpoints, options, openAttempts } = this.table;
+    const isSilent = endpoints.length === 1 && endpoints.every(({ responseTime }) => responseTime < this.start);
+    return isSilent && options.maxConnections < Infinity && openAttempts.size <= options.maxConnections && !this.hasReleasedConnection;
+  }
+
   private hasFreeSlot(target: Endpoint): boolean {
     return this.table.hasFreeSlot(target, this.request.class);
   }
@@ -232,7 +239,7 @@ export class Call<T> {
     const lane = table.lanes[request.class];
     const target = this.chooseTarget(now);
     const hasSlot = this.hasFreeSlot(target);
-    if (now < regularTime && this.isBeingSearched(target, now)) return pollTime;
+    if (now < regularTime && this.isBeingSearched(target, now) && !this.searchesConnections) return pollTime;
     // While calls queue, an attempt is slow because of the load.
     if (now < freeTime && (!hasSlot || lane.queue.length > 0 || !table.spendBudget())) return pollTime;
     const isLost = lane.newestAcceptedStart > oldest.quietTime && now >= oldest.quietTime + LOSS_TIMEOUT_MS;
@@ -252,7 +259,8 @@ export class Call<T> {
     // With TCP and TLS, the first request to an endpoint takes three round trips.
     const setupDelayMs = base.target.responseTime < 0 ? Math.min(3 * this.hedgeDelayMs, MIN_BLOCK_HEDGE_DELAY_MS) : 0;
     const regularTime = base.start + Math.max(this.hedgeDelayMs, setupDelayMs);
-    const maySearch = !this.preferred && pendingCount < Math.min(MAX_SEARCH_WIDTH, this.table.endpoints.length);
+    const maySearch =
+      !this.preferred && (pendingCount < Math.min(MAX_SEARCH_WIDTH, this.table.endpoints.length) || this.searchesConnections);
     const searchTime = maySearch ? Math.max(base.start, this.start + SEARCH_DELAY_MS) + SEARCH_INTERVAL_MS : Infinity;
     return { dueTime: Math.min(regularTime, searchTime), regularTime, freeTime: Math.max(regularTime, base.start + LOSS_TIMEOUT_MS) };
   }
@@ -391,7 +399,8 @@ export class Call<T> {
     if (refusals.length > 1 && this.request.hasFallback && code === "invalid_request") return true;
     const refusers = new Set(refusals.map(({ target }) => target));
     if (refusals.length < (this.mayUseLoadBalancers ? MAX_REFUSER_COUNT : MIN_REFUSAL_COUNT)) return false;
-    const hasEnoughRefusers = 2 * refusers.size > this.table.memberCount || refusers.size >= MAX_REFUSER_COUNT;
+    const hasSoleMember = refusals.some(({ target }) => target.url === this.table.soleMember);
+    const hasEnoughRefusers = hasSoleMember || 2 * refusers.size > this.table.memberCount || refusers.size >= MAX_REFUSER_COUNT;
     return hasEnoughRefusers && (!this.preferred || refusers.has(this.preferred));
   }
 

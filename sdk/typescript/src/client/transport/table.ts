@@ -108,6 +108,8 @@ export class HealthTable {
   endpoints: readonly Endpoint[] = [];
   /** The number of endpoints that have not left the cluster. */
   memberCount = 0;
+  /** The proven URL of the only member, whose refusal counts as that of a majority. */
+  soleMember: string | undefined;
   /** The active position at which the next first attempt starts to look. */
   cursor = 0;
   /** The attempts whose requests have not ended, oldest first, whether or not their calls have. */
@@ -127,10 +129,11 @@ export class HealthTable {
   }
 
   /** Replaces the endpoints, and keeps what it knows of those that stay. */
-  setEndpoints(urls: readonly string[], memberCount = urls.length): void {
+  setEndpoints(urls: readonly string[], memberCount = urls.length, soleMember?: string): void {
     const known = new Map(this.endpoints.map((endpoint) => [endpoint.url, endpoint]));
     this.endpoints = urls.map((url) => known.get(url) ?? new Endpoint(url, this.createRoute()));
     this.memberCount = memberCount;
+    this.soleMember = soleMember;
   }
 
   createRoute(): number {
