@@ -1,5 +1,7 @@
 // Command peers measures one joined feed on proofjoin and on existing Go stores, with the same data
 // and requests, in alternating runs of one process. It prints a Markdown table.
+//
+// With -load and -apply, it measures likes on stores that exceed their memory, with one process for each run.
 package main
 
 import (
@@ -13,6 +15,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
 const (
@@ -44,39 +48,61 @@ type row struct {
 
 func main() {
 	systems := flag.String("systems", "proofjoin,proofjoin-peer-indexes,pebble,iavl-compressed,geth-witness",
-		fmt.Sprintf("comma-separated systems to measure, from %v", slices.Sorted(maps.Keys(loaders))))
+		fmt.Sprintf("comma-separated systems to measure, from %v, or on disk from %v", slices.Sorted(maps.Keys(loaders)), slices.Sorted(maps.Keys(diskSystems))))
 	scale := flag.Float64("scale", 1, "dataset size; 1 is 150,000 users, 2,000,000 posts and 3,000,000 likes")
 	feedCount := flag.Int("feeds", 1000, "feeds per timed run")
-	blockCount := flag.Int("blocks", 20, "blocks of 5,000 likes per timed run")
+	blockCount := flag.Int("blocks", 20, "blocks of 5,000 likes per timed run; with -load, blocks of 2,000 likes per run, half of them as a warm-up")
 	profilePath := flag.String("cpuprofile", "", "file for a CPU profile of the measurements")
+	loadDirectory := flag.String("load", "", "new directory in which to store the dataset for each system, for -apply")
+	memory := config.ByteSize(1280 << 20)
+	flag.Var(&memory, "memory", "with -load, the memory of each system")
+	applyDirectory := flag.String("apply", "", "directory of -load in which to apply the likes of one run to one system")
+	runIndex := flag.Int("run", 0, fmt.Sprintf("with -apply, the number of earlier runs of the system, below %d", maxDiskRunCount))
 	flag.Parse()
 	if *scale < 0.05 || *feedCount < 1 || *blockCount < 1 {
 		log.Fatalf("-scale is %g (minimum 0.05), -feeds is %d (minimum 1), -blocks is %d (minimum 1)", *scale, *feedCount, *blockCount)
 	}
-	data := generateDataset(*scale)
-	rows, err := loadRows(strings.Split(*systems, ","), data)
-	if err == nil {
-		err = startProfile(*profilePath)
-	}
-	if err == nil {
-		err = measureRows(rows, data, *feedCount, *blockCount)
-		pprof.StopCPUProfile()
+	var err error
+	switch names := strings.Split(*systems, ","); {
+	case *loadDirectory != "":
+		err = loadDiskSystems(*loadDirectory, names, generateDataset(*scale), int64(memory), *blockCount)
+	case *applyDirectory != "":
+		err = runProfiled(*profilePath, func() error { return measureDiskRun(*applyDirectory, *systems, *runIndex) })
+	default:
+		err = measureInMemory(names, generateDataset(*scale), *feedCount, *blockCount, *profilePath)
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
-	printRows(rows)
 }
 
-func startProfile(path string) error {
+func measureInMemory(systems []string, data *dataset, feedCount, blockCount int, profilePath string) error {
+	rows, err := loadRows(systems, data)
+	if err != nil {
+		return err
+	}
+	if err := runProfiled(profilePath, func() error { return measureRows(rows, data, feedCount, blockCount) }); err != nil {
+		return err
+	}
+	printRows(rows)
+	return nil
+}
+
+// runProfiled calls run, and writes its CPU profile to path unless that is empty.
+func runProfiled(path string, run func() error) error {
 	if path == "" {
-		return nil
+		return run()
 	}
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return pprof.StartCPUProfile(file)
+	defer file.Close()
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return err
+	}
+	defer pprof.StopCPUProfile()
+	return run()
 }
 
 func loadRows(systems []string, data *dataset) ([]*row, error) {

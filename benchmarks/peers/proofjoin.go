@@ -13,6 +13,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
@@ -31,6 +33,9 @@ const (
 )
 
 const blockInterval = 250 * time.Millisecond
+
+// signerCount goroutines sign a block faster than the previous one is applied.
+const signerCount = 4
 
 func formatID[T uint16 | uint32 | uint64](id T, width int) string {
 	digits := strconv.FormatUint(uint64(id), 36)
@@ -53,7 +58,7 @@ func keepPeerIndexes(definition *schema.Definition) {
 	}
 }
 
-// proofjoinStore is one replica's state, wholly in memory. Its write path is the whole state
+// proofjoinStore is one replica's state. Its write path is the whole state
 // machine, with authorization, duplicate detection and stored results, but without signature checks.
 type proofjoinStore struct {
 	schema  *schema.Schema
@@ -64,18 +69,25 @@ type proofjoinStore struct {
 	preparedBlockCount uint64
 }
 
+// newProofjoinStore returns a store that is not open yet. editSchema, unless nil, changes the bundled schema.
+func newProofjoinStore(editSchema func(*schema.Definition)) (*proofjoinStore, error) {
+	s := &proofjoinStore{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	bundled, err := schema.Parse([]byte(socialschema.JSON))
+	if err != nil {
+		return nil, err
+	}
+	definition := bundled.CopyDefinition()
+	if editSchema != nil {
+		editSchema(&definition)
+	}
+	s.schema, err = schema.Compile(definition)
+	return s, err
+}
+
 func loadProofjoin(editSchema func(*schema.Definition)) func(*dataset) ([]variant, error) {
 	return func(data *dataset) ([]variant, error) {
-		s := &proofjoinStore{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-		bundled, err := schema.Parse([]byte(socialschema.JSON))
+		s, err := newProofjoinStore(editSchema)
 		if err != nil {
-			return nil, err
-		}
-		definition := bundled.CopyDefinition()
-		if editSchema != nil {
-			editSchema(&definition)
-		}
-		if s.schema, err = schema.Compile(definition); err != nil {
 			return nil, err
 		}
 		if err := s.loadDocuments(data); err != nil {
@@ -153,6 +165,21 @@ func (s *proofjoinStore) encodeLike(l like) (schema.Document, error) {
 	}})
 }
 
+func (s *proofjoinStore) signLike(collection *schema.Collection, l like, expiry int64) (*write.Signed, error) {
+	document, err := s.encodeLike(l)
+	if err != nil {
+		return nil, err
+	}
+	layout, err := write.NewLayout(collection, nil, document)
+	if err != nil {
+		return nil, err
+	}
+	return write.Sign(&write.Write{
+		Account: formatID(l.userID, userIDWidth), Expiry: expiry,
+		Operations: []write.Operation{{Kind: write.Put, Collection: document.Collection, Key: document.Key, Body: document.Body, Layout: layout}},
+	}, make([]byte, sha256.Size), s.key)
+}
+
 func (s *proofjoinStore) PrepareBlock(likes []like) (func() error, error) {
 	s.preparedBlockCount++
 	height := s.preparedBlockCount
@@ -162,22 +189,17 @@ func (s *proofjoinStore) PrepareBlock(likes []like) (func() error, error) {
 		return nil, err
 	}
 	writes := make([]*write.Signed, len(likes))
-	for index, newLike := range likes {
-		document, err := s.encodeLike(newLike)
-		if err != nil {
-			return nil, err
-		}
-		layout, err := write.NewLayout(collection, nil, document)
-		if err != nil {
-			return nil, err
-		}
-		writes[index], err = write.Sign(&write.Write{
-			Account: formatID(newLike.userID, userIDWidth), Expiry: timestamp + (10 * time.Second).Microseconds() + int64(index),
-			Operations: []write.Operation{{Kind: write.Put, Collection: document.Collection, Key: document.Key, Body: document.Body, Layout: layout}},
-		}, make([]byte, sha256.Size), s.key)
-		if err != nil {
-			return nil, err
-		}
+	var signers errgroup.Group
+	for first := range signerCount {
+		signers.Go(func() (err error) {
+			for index := first; index < len(likes) && err == nil; index += signerCount {
+				writes[index], err = s.signLike(collection, likes[index], timestamp+(10*time.Second).Microseconds()+int64(index))
+			}
+			return err
+		})
+	}
+	if err := signers.Wait(); err != nil {
+		return nil, err
 	}
 	return func() error {
 		snapshot, _, err := s.machine.Execute(height, timestamp, writes)
