@@ -43,6 +43,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The node store's cache under overload](node-cache.md)
 - [Pruned leaves and adaptive lifetimes](pruned-fragments.md)
 - [The steady state of the node store's cleaner](node-cleaner.md)
+- [go-ethereum's path database as a peer on disk](path-database-peer.md)
 - [A cache that is small for its load](cache-admission.md)
 - [The size of the resident index](index-size.md)
 - [Reading the releases' stores without their engine](migration-reader.md)
