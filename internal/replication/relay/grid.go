@@ -15,7 +15,8 @@ const maxUndividedWidth = 12
 const MaxUndividedReplicas = maxUndividedWidth * maxUndividedWidth
 
 // grid puts replica i in row i/width and column i%width. A missing index is an empty cell, so adding
-// or removing a replica moves no other one unless the width changes.
+// or removing a replica moves no other one unless the width changes. Indexes are never reused, so most cells may be
+// empty, and the number of members decides whether there are several rows and sections.
 type grid struct {
 	width uint32
 	// sectionLength divides each row and column into sections of this many cells. It is width in a narrow grid.
@@ -28,10 +29,10 @@ type grid struct {
 func newGrid(members []uint32) grid {
 	cellCount := members[len(members)-1] + 1
 	layout := grid{width: cellCount}
-	if cellCount > maxSingleRow {
+	if len(members) > maxSingleRow {
 		layout.width = uint32(math.Ceil(math.Sqrt(float64(cellCount))))
 	}
-	if layout.sectionLength = layout.width; layout.width > maxUndividedWidth {
+	if layout.sectionLength = layout.width; len(members) > MaxUndividedReplicas {
 		layout.sectionLength = uint32(math.Ceil(math.Sqrt(float64(layout.width))))
 	}
 	layout.rows = make([][]uint32, layout.getRow(cellCount-1)+1)
@@ -42,6 +43,14 @@ func newGrid(members []uint32) grid {
 }
 
 func (g *grid) getRow(replica uint32) int { return int(replica / g.width) }
+
+// countColumns returns the width, without the empty cells of a single row.
+func (g *grid) countColumns() int {
+	if len(g.rows) == 1 {
+		return len(g.rows[0])
+	}
+	return int(g.width)
+}
 
 // getSection returns the index of the section of its row that holds replica.
 func (g *grid) getSection(replica uint32) uint32 { return replica % g.width / g.sectionLength }

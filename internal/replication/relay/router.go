@@ -222,7 +222,7 @@ func (r *Router) routeArrival(now time.Time, a *arrival) {
 	relayed.computeChecksum()
 	deadline := now
 	if len(a.to) == 1 && a.to[0] != r.topology.self && len(a.bodies) == 0 {
-		deadline = now.Add(bundleDelayPerColumn*time.Duration(r.topology.grid.width) + r.getWriteDelay(a.channel))
+		deadline = now.Add(bundleDelayPerColumn*time.Duration(r.topology.grid.countColumns()) + r.getWriteDelay(a.channel))
 	}
 	if !a.bulk {
 		relayed.pathRoundTrip = a.pathRoundTrip + 2*deadline.Sub(now)

@@ -139,7 +139,7 @@ func (t *topology) maintainExtraLinks(now time.Time, row int) {
 		}
 		// A wide grid has so many paths that a row without a fast one shows a lack of CPU time, on this
 		// replica or everywhere. Handshakes would add to that.
-		if links == tierUp || t.grid.width <= maxUndividedWidth {
+		if links == tierUp || !t.grid.hasSections() {
 			t.probeRow(now, row)
 		}
 	}

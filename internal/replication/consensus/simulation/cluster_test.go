@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +32,8 @@ type options struct {
 	// The first voterCount replicas vote and the next nonVoterCount do not.
 	// The last spareCount are not members at first.
 	voterCount, nonVoterCount, spareCount int
+	// unusedIndexes lists the indexes that removed members have left. The counts skip them, and their machines never run.
+	unusedIndexes []uint32
 	// latency is the least one-way delay. Each packet adds up to a quarter.
 	latency time.Duration
 	// bandwidth, if not 0, limits each machine's bulk packets, in bytes per second.
@@ -90,7 +93,9 @@ type cluster struct {
 	eventCount uint64
 	network    network
 	machines   []*machine
-	history    history
+	// peers lists the indexes that are in use.
+	peers   []uint32
+	history history
 	// pendingChange is the membership change that the state has authorized.
 	pendingChange consensus.Change
 	nonVoters     []uint32
@@ -141,31 +146,29 @@ func newCluster(config options) *cluster {
 	c := &cluster{options: config, random: rand.New(rand.NewPCG(config.seed, 1))}
 	c.network.lastArrival = map[connection]time.Duration{}
 	genesis := consensus.Genesis{Timestamp: originMicroseconds}
-	for index := range uint32(config.voterCount + config.nonVoterCount + config.spareCount) {
+	for index := range uint32(config.voterCount + config.nonVoterCount + config.spareCount + len(config.unusedIndexes)) {
 		c.machines = append(c.machines, &machine{index: index, disk: disk{files: vfs.NewMem()}, diskLatency: time.Millisecond})
-		if int(index) >= config.voterCount {
-			c.nonVoters = append(c.nonVoters, index)
-		}
-		if int(index) < config.voterCount {
-			genesis.Voters = append(genesis.Voters, index)
-		} else if int(index) < config.voterCount+config.nonVoterCount {
-			genesis.NonVoters = append(genesis.NonVoters, index)
+		if !slices.Contains(config.unusedIndexes, index) {
+			c.peers = append(c.peers, index)
 		}
 	}
+	c.nonVoters = slices.Clone(c.peers[config.voterCount:])
+	genesis.Voters, genesis.NonVoters = c.peers[:config.voterCount], c.peers[config.voterCount:][:config.nonVoterCount]
 	position, err := consensus.NewGenesisPosition(genesis)
 	c.check(err)
 	initial := applicationState{position: position, signers: config.keys.getSignerSet(1, genesis.Voters)}
 	initial.header = certificate.Header{Epoch: 1, Timestamp: originMicroseconds, NextSignerSetHash: initial.signers.Hash()}
 	c.history = newHistory(initial)
-	for _, m := range c.machines[:config.voterCount+config.nonVoterCount] {
+	for _, index := range c.peers[:config.voterCount+config.nonVoterCount] {
+		m := c.machines[index]
 		m.disk.checkpoint = initial
 		log, err := raftlog.Open(m.disk.files, logDirectory)
 		c.check(err)
 		c.check(consensus.BootstrapLog(log, position))
 		c.check(log.Close())
 	}
-	for _, m := range c.machines {
-		c.schedule(c.drawDuration(0, 100*time.Millisecond), func() { c.startProcess(m) })
+	for _, index := range c.peers {
+		c.schedule(c.drawDuration(0, 100*time.Millisecond), func() { c.startProcess(c.machines[index]) })
 	}
 	return c
 }

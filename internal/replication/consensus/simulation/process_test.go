@@ -99,11 +99,7 @@ func (c *cluster) startProcess(m *machine) {
 		c.check(err)
 		return
 	}
-	members := make([]uint32, len(c.machines))
-	for index := range members {
-		members[index] = uint32(index)
-	}
-	p.router, err = relay.NewRouter(p.getMonotonicTime(), m.index, members)
+	p.router, err = relay.NewRouter(p.getMonotonicTime(), m.index, c.peers)
 	c.check(err)
 	p.router.SetNonVoters(c.updateNonVoters())
 	p.status.Incarnation = p.log.GetState().Incarnation
