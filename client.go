@@ -17,6 +17,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/client/proofcache"
 	"github.com/proofjoin/proofjoin/internal/client/suspend"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -175,7 +176,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 		client.postponeEndpointRefresh(signers.Epoch())
 	}
 	if options.ExpectedSchema != nil {
-		if client.expectedSchema, err = parsePublicSchema(bytes.Clone(options.ExpectedSchema)); err != nil {
+		if client.expectedSchema, err = catalog.ParsePublic(bytes.Clone(options.ExpectedSchema)); err != nil {
 			return nil, fmt.Errorf("ExpectedSchema: %w", err)
 		}
 	}

@@ -106,7 +106,8 @@ func (f *outboxFlush) sendWindow(ctx context.Context, window []*storage.OutboxEn
 
 // isRejectionOfEntry reports whether the entry's own operations are the lasting cause. Operation 0 is that of the position.
 func isRejectionOfEntry(rejected *RejectedError) bool {
-	return rejected.Reason == write.TooExpensive.String() || rejected.OperationIndex > 0 && rejected.Reason != write.OwnerScanRunning.String()
+	isTemporary := rejected.Reason == write.OwnerScanRunning.String() || rejected.Reason == write.RateQuotaExceeded.String()
+	return rejected.Reason == write.TooExpensive.String() || rejected.OperationIndex > 0 && !isTemporary
 }
 
 // classifyOutboxError returns no error of one attempt, because the entry has no outcome yet.

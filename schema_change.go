@@ -173,19 +173,6 @@ func (s *Session) checkSchemaChange(ctx context.Context, operations []Operation)
 	return err
 }
 
-// parsePublicSchema returns the schema that proofs hold while text is declared and no change is running.
-func parsePublicSchema(text []byte) (*schema.Schema, error) {
-	declared, err := schema.Parse(text)
-	if err != nil {
-		return nil, err
-	}
-	finished, err := catalog.New(declared)
-	if err != nil {
-		return nil, err
-	}
-	return finished.Public, nil
-}
-
 // readCatalog returns the catalog under a root in scope. A proof omits the leaf of a schema that the client
 // has, so it takes a second read if the leaf holds more than that.
 func (c *Client) readCatalog(ctx context.Context, scope readScope) (*catalog.Catalog, error) {

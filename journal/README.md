@@ -14,6 +14,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Timelines of many follows](merged-timelines.md)
 - [Proving that the other authors have not posted](activity-sets.md)
 - [Immutable fields, counters, periods and filtered id lists](schema-controls.md)
+- [Quotas](quotas.md)
 - [The speed of the Go verifier](verifier-speed.md)
 - [A second verifier, in TypeScript](typescript-verifier.md)
 - [A review of what a client trusts](review.md)

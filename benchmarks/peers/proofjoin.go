@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
@@ -72,7 +73,7 @@ type proofjoinStore struct {
 // newProofjoinStore returns a store that is not open yet. editSchema, unless nil, changes the bundled schema.
 func newProofjoinStore(editSchema func(*schema.Definition)) (*proofjoinStore, error) {
 	s := &proofjoinStore{key: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-	bundled, err := schema.Parse([]byte(socialschema.JSON))
+	bundled, err := catalog.ParsePublic([]byte(socialschema.JSON))
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 
 	pj "github.com/proofjoin/proofjoin"
@@ -51,5 +53,26 @@ func TestWriteRulesOnRunningCluster(t *testing.T) {
 			continue
 		}
 		t.Errorf("step %d has the error %v, expected the reason %q", index, err, step.expectedReason)
+	}
+}
+
+func TestQuotasOnRunningCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startWithSampleData(t)
+	bruno := cluster.CreateAccount("u2")
+	var notifications, posts []pj.Operation
+	for index := range 250 {
+		id := fmt.Sprint("spam", index)
+		notifications = append(notifications, pj.Put("notifications", pj.Fields{"id": id, "owner": "u2", "recipient": "u1", "post": "p01"}))
+		posts = append(posts, pj.Put("posts", pj.Fields{"id": id, "owner": "u2", "text": strings.Repeat("x", 4000)}))
+	}
+	for reason, operations := range map[string][]pj.Operation{"rate_quota_exceeded": notifications, "storage_quota_exceeded": posts} {
+		_, err := cluster.Session.Write(t.Context(), bruno, operations...)
+		if rejected, isRejected := errors.AsType[*pj.RejectedError](err); !isRejected || rejected.Reason != reason {
+			t.Errorf("error is %v, expected the reason %q", err, reason)
+		}
+		if _, err := cluster.Session.Write(t.Context(), bruno, operations[:100]...); err != nil {
+			t.Errorf("a write within the quota has the error %v", err)
+		}
 	}
 }

@@ -92,7 +92,7 @@ func startTestCluster(t *testing.T) (*cluster.Cluster, *workload.Dataset) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return clustertest.Start(t, cluster.InitOptions{Genesis: dataset.Genesis}), dataset
+	return clustertest.Start(t, cluster.InitOptions{SchemaJSON: dataset.GetSchemaJSON(), Genesis: dataset.Genesis}), dataset
 }
 
 func TestSeveralGeneratorsAndLaterRunMerge(t *testing.T) {

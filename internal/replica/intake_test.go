@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -63,7 +64,7 @@ func TestIntakeRequiresALayoutOnlyInDocumentOperations(t *testing.T) {
 // The key of "rex" is its recovery key. Both apply to "sue-rex".
 func newAccountsRoot(t testing.TB, keys ...*manifest.Key) *Root {
 	store, openErr := store.Open("", store.Options{FS: vfs.NewMem()})
-	dataSchema, parseErr := schema.Parse([]byte(socialschema.JSON))
+	dataSchema, parseErr := catalog.ParsePublic([]byte(socialschema.JSON))
 	if err := errors.Join(openErr, parseErr); err != nil {
 		t.Fatal(err)
 	}

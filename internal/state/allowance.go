@@ -17,6 +17,8 @@ const (
 	// assumedReferrerCount is the number of documents that pin a changed one along each path. Where a collection
 	// refers to itself, each document makes one reference, so the average has few.
 	assumedReferrerCount, assumedOwnReferrerCount = 16, 2
+	// counterTicks covers the change of one counter of a quota.
+	counterTicks = readTicks + entryTicks + 2*WorkUnitBytes
 )
 
 // AssignAllowances returns the first allowance of each of writes, which are in wire form and need not be valid.
@@ -78,6 +80,12 @@ func estimateChange(c *schema.Collection, operation *write.Operation) int {
 		if entryCount > assumedElementCount {
 			ticks += entryCount * entryTicks // The stored array may have as many other elements.
 		}
+	}
+	if c.Quota.MaxStoredBytes != 0 {
+		ticks += counterTicks
+	}
+	if c.Quota.MaxOperations != 0 && c.Quota.FreePerBlock == 0 {
+		ticks += counterTicks
 	}
 	for _, pattern := range c.Patterns {
 		valueBytes := len(operation.Key)

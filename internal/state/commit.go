@@ -35,6 +35,7 @@ func (e *execution) commit(target *store.Store) error {
 	batch := target.NewBatch()
 	if e.isLast {
 		e.pruneBefore(batch, target.Latest(), usageTree, e.getWindowStart())
+		e.pruneBefore(batch, target.Latest(), ratesTree, e.timestamp)
 	}
 	var writers sync.WaitGroup
 	for _, changes := range e.listChangedTrees() {

@@ -209,6 +209,7 @@ func (e *execution) setBody(d *document, body []byte, values []schema.Value) {
 	previous := d.current
 	d.current = version{body: body, values: values}
 	d.markDirty()
+	e.countBodyChange(d, previous.body)
 	if e.recordBodyChange(d); e.rules == RulesVersion1 {
 		e.chargeBodyChange(d, &previous)
 	}

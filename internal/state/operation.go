@@ -176,6 +176,9 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 	if rejected := e.checkWriteRules(d, operation.Kind, values); rejected != nil {
 		return rejected
 	}
+	if rejected := e.chargeQuota(author, d, body); rejected != nil {
+		return rejected
+	}
 	if c.Collection == e.schema.Tombstones {
 		for _, source := range e.collections {
 			source.mayHaveTombstones = new(true)

@@ -13,7 +13,7 @@ import (
 type schemaGenerator struct {
 	*rand.Rand
 	collectionCount int
-	// hasVersion4Features adds the field blockTimeField, period fields, indexes with activity sets, imports and increments. The recorded roots of earlier rules have none.
+	// hasVersion4Features adds the field blockTimeField, period fields, indexes with activity sets, quotas, imports and increments. The recorded roots of earlier rules have none.
 	hasVersion4Features bool
 }
 
@@ -117,6 +117,16 @@ func (g *schemaGenerator) toggleIndexOption(_ *schema.Definition, c *schema.Coll
 	*option = !*option
 }
 
+// setQuota also changes the owner field, to one of those that can hold "ann".
+func (g *schemaGenerator) setQuota(_ *schema.Definition, c *schema.CollectionDefinition) {
+	if c.Write.OwnerField == "" || g.IntN(3) == 0 {
+		c.Write.OwnerField = drawElement(g.Rand, c.Fields).Name
+	}
+	if c.Write.Quota = (schema.QuotaDefinition{MaxStoredBytes: 40 * g.Int64N(4)}); g.drawFlag() {
+		c.Write.Quota.MaxOperations, c.Write.Quota.PeriodSeconds, c.Write.Quota.FreePerBlock = 1, 1+g.IntN(5), g.IntN(2)
+	}
+}
+
 // setEmbedded adds an embedded value or replaces one.
 func (g *schemaGenerator) setEmbedded(definition *schema.Definition, source *schema.CollectionDefinition) {
 	field := drawElement(g.Rand, source.Fields)
@@ -207,6 +217,9 @@ func (g *schemaGenerator) editSchema(s *schema.Schema, editCount int) *schema.Sc
 		edits := []func(*schema.Definition, *schema.CollectionDefinition){
 			g.addField, g.relaxField, g.setIndex, g.setIndex, g.setIndex, g.toggleIndexOption, g.toggleIndexOption, g.setEmbedded, g.setEmbedded, g.setEmbedded,
 			g.changePins, g.changePins, g.changePins, g.changePins, g.dropMember, g.dropMember,
+		}
+		if g.hasVersion4Features {
+			edits = append(edits, g.setQuota, g.setQuota)
 		}
 		if count := len(definition.Collections); count < 2 || count < 4 && g.IntN(12) == 0 {
 			edits = append(edits[:0], g.addCollection)

@@ -72,6 +72,8 @@ func (w *workspace) markRunningTasks() {
 			w.builtEmbedded = c.Embedded[len(c.Embedded)-1]
 		case catalog.BuildPins:
 			c.isBuildingPins = true
+		case catalog.CountStoredBytes:
+			c.isCountingBytes = true
 		case catalog.TrimEntries:
 			for _, writer := range c.writers {
 				writer.isRewritten = true
@@ -124,6 +126,11 @@ func (e *execution) executeTask(task catalog.Task, documents []*document) {
 	case catalog.CheckUnique:
 		e.checkUniqueness(task, documents)
 		return
+	case catalog.CountStoredBytes:
+		for _, d := range documents {
+			e.addStoredBytes(d, d.current.body, 1)
+		}
+		return
 	case catalog.FinishDeletions:
 		e.deleteIfOwnerIsDeleted(e.collectionsByName[task.Collection], documents)
 		return
@@ -137,6 +144,7 @@ func (e *execution) executeTask(task catalog.Task, documents []*document) {
 			// Unlike setBody, this is no change for a client, which sees no dropped field.
 			d.current = version{body: body}
 			d.markDirty()
+			e.countBodyChange(d, d.stored.body)
 		}
 	}
 }

@@ -57,12 +57,16 @@ func (h *changeHistory) drawDocumentWrite() drawnWrite {
 		return h.drawIncrement(c, s)
 	}
 	content := g.drawFields(c, kind == write.Update)
+	signer := "admin"
+	if g.hasVersion4Features && c.OwnerField != nil && kind != write.Import && g.IntN(3) == 0 {
+		signer, content[c.OwnerField.Name] = "ann", "ann"
+	}
 	document, _, err := c.EncodePartial(content)
 	if err != nil {
 		h.Fatal(err)
 	}
 	maps.DeleteFunc(content, isTime)
-	return drawnWrite{h.signWrite("admin", write.Operation{Kind: kind, Collection: c.Name, Key: document.Key, Body: document.Body}), c.Name, content, s.Hash == h.current.Public.Hash}
+	return drawnWrite{h.signWrite(signer, write.Operation{Kind: kind, Collection: c.Name, Key: document.Key, Body: document.Body}), c.Name, content, s.Hash == h.current.Public.Hash}
 }
 
 // isTime selects the fields that the cluster sets, which this model leaves out.
@@ -348,7 +352,8 @@ func TestSchemaChangesUnderWritesKeepTheFeaturesOfVersion4Exact(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
-	runChangeHistories(t, *seedCount/12, true, catalog.BuildActivitySets, write.Increment, write.OutOfRange, "period")
+	runChangeHistories(t, *seedCount/12, true, catalog.BuildActivitySets, write.Increment, write.OutOfRange, "period",
+		catalog.CountStoredBytes, write.RateQuotaExceeded, write.StorageQuotaExceeded)
 }
 
 func runChangeHistories(t *testing.T, historyCount int, hasVersion4Features bool, expectedEvents ...any) {

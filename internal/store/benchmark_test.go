@@ -11,6 +11,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -44,7 +45,7 @@ func openDataset(b *testing.B) (*workload.Dataset, *store.Store) {
 	dataset := mustSucceed(b, func() (*workload.Dataset, error) { return workload.NewDataset(spec, *benchmarkScale) })
 	if directory == "" {
 		directory = b.TempDir()
-		social := mustSucceed(b, func() (*schema.Schema, error) { return schema.Parse([]byte(socialschema.JSON)) })
+		social := mustSucceed(b, func() (*schema.Schema, error) { return catalog.ParsePublic([]byte(socialschema.JSON)) })
 		shards := mustSucceed(b, func() ([]bulkload.Shard, error) {
 			return dataset.Genesis(social, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 		})

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
@@ -34,7 +34,7 @@ func TestWriteBenchmarkInput(t *testing.T) {
 		Cluster      json.RawMessage `json:"cluster"`
 		Certificates [][]byte        `json:"certificates"`
 	}
-	dataset, social := must(workload.NewDataset(workload.Default(), scale)), must(schema.Parse([]byte(socialschema.JSON)))
+	dataset, social := must(workload.NewDataset(workload.Default(), scale)), must(catalog.ParsePublic([]byte(socialschema.JSON)))
 	s := newCertifiedState(t, social, must(dataset.Genesis(social, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))), 1)
 	var feeds []feed
 	for rank := range feedCount {

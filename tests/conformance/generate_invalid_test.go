@@ -254,7 +254,7 @@ func generateReceiptVectors(t *testing.T) *vectorFile {
 		return id
 	}
 	results := trie.TreeContent{Name: "$results"}
-	for _, status := range []byte{3, 16, 17, 25, 32, 40, 41} {
+	for _, status := range []byte{3, 16, 17, 25, 32, 40, 41, 42, 43} {
 		id := newID(rootTimestamp+second, status)
 		result := append(binary.AppendUvarint([]byte{status, 5}, 2*second+500), 2, 0)
 		results.Leaves = append(results.Leaves, trie.Leaf{Key: id[:], Value: trie.NewValue(result)})
@@ -277,6 +277,8 @@ func generateReceiptVectors(t *testing.T) *vectorFile {
 		{"too expensive", "write_rejected", newID(rootTimestamp+second, 32)},
 		{"immutable rule failed", "write_rejected", newID(rootTimestamp+second, 40)},
 		{"out of range", "write_rejected", newID(rootTimestamp+second, 41)},
+		{"rate quota exceeded", "write_rejected", newID(rootTimestamp+second, 42)},
+		{"storage quota exceeded", "write_rejected", newID(rootTimestamp+second, 43)},
 		{"status below 16", "unknown_outcome", newID(rootTimestamp+second, 3)},
 		{"absent at its expiry", "write_rejected", newID(rootTimestamp, 0)},
 		{"absent 120 seconds after its expiry", "write_rejected", newID(rootTimestamp-120*second, 0)},

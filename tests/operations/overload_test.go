@@ -14,11 +14,11 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
@@ -39,7 +39,7 @@ func startOneCoreFixture(t testing.TB, scale float64, used protocol) *oneCoreFix
 		settings.TLSCertificateFile, tlsConfig = clustertest.CreateTLSFile(t)
 		settings.TLSKeyFile, scheme = settings.TLSCertificateFile, "https://"
 	}
-	created := clustertest.Init(t, cluster.InitOptions{Genesis: dataset.Genesis, Settings: settings})
+	created := clustertest.Init(t, cluster.InitOptions{SchemaJSON: dataset.GetSchemaJSON(), Genesis: dataset.Genesis, Settings: settings})
 	created.Replicas[0] = cluster.NewProcess(created.Replicas[0].Directory, cluster.StartOptions{Executable: clustertest.GetExecutable(t), Environment: []string{"GOMAXPROCS=1"}})
 	clustertest.StartAll(t, created)
 	address := loadConfig(t, created.Replicas[0]).ClientListen
@@ -49,7 +49,7 @@ func startOneCoreFixture(t testing.TB, scale float64, used protocol) *oneCoreFix
 // startFlood opens the connections to replica 0. Each sends a request every interval, or as soon
 // after that as its last one has been answered. Any outcome but an answer or Overloaded fails the test.
 func (f *oneCoreFixture) startFlood(connectionCount int, interval time.Duration) (_ *flood, stop func()) {
-	dataSchema, err := schema.Parse([]byte(socialschema.JSON))
+	dataSchema, err := catalog.ParsePublic([]byte(socialschema.JSON))
 	requireNoError(f.t, err)
 	started := &flood{}
 	ctx, cancel := context.WithCancel(context.Background())

@@ -95,8 +95,8 @@ func TestPreferVerifiedRootDoesNotApplyToAReadOfTheSchema(t *testing.T) {
 		})
 		requireName(t, session, "")
 		_, err := session.FetchSchema(t.Context())
-		if requireSuccess(t, err); !slices.Equal(preferences, []bool{true, false}) {
-			t.Errorf("a query and a read of the schema have PreferKnown %v, expected true and false", preferences)
+		if requireSuccess(t, err); !slices.Equal(preferences, []bool{true, false, false}) {
+			t.Errorf("a query and the two requests for the schema have PreferKnown %v, expected true, false and false", preferences)
 		}
 	})
 }

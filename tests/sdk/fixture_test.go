@@ -18,6 +18,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -116,8 +117,10 @@ func (c *fakeCluster) restoreGenesis() {
 	requireSuccess(t, err)
 	social, err := schema.Parse([]byte(socialschema.JSON))
 	requireSuccess(t, err)
+	stored, err := catalog.New(social)
+	requireSuccess(t, err)
 	genesis, account := store.NewBatch(), write.NewAdminAccount(c.admin.PublicKey()).Encode(social)
-	genesis.Tree(schema.Tree, trie.Plain).Put([]byte(schema.TreeKey), trie.NewValue(social.JSON))
+	genesis.Tree(schema.Tree, trie.Plain).Put([]byte(schema.TreeKey), stored.Encode())
 	genesis.Tree(social.Accounts.Primary().Tree, social.Accounts.Primary().Kind).Put(account.Key, trie.NewValue(account.Body))
 	_, err = genesis.Commit()
 	requireSuccess(t, err)

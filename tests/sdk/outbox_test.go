@@ -124,6 +124,25 @@ func TestBlockedOutboxKeepsItsEntries(t *testing.T) {
 	})
 }
 
+func TestOutboxKeepsAnEntryAboveTheRateQuota(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		key := proofjoin.GenerateKey("ada")
+		cluster.apply(proofjoin.CreateAccount(proofjoin.Account{Owner: "ada", Keys: []proofjoin.PublicKey{key.PublicKey()}}))
+		cluster.apply(cluster.newSetSchema(strings.Replace(socialschema.JSON, `3000, "period_seconds": 60, "free_per_block": 4`, `2, "period_seconds": 60`, 1)))
+		outbox, err := cluster.startApp(newMemoryStorage(), proofjoin.Options{}).GetOutbox("ada")
+		requireSuccess(t, err)
+		for _, label := range []string{"a", "b"} {
+			enqueue(t, outbox, label, putProfile("ada", "Ada"), putProfile("ada", label))
+		}
+		err = outbox.Flush(t.Context(), key, func(proofjoin.OutboxOutcome) error { return nil })
+		if !errors.Is(err, proofjoin.ErrOutboxBlocked) || !strings.Contains(err.Error(), "rate_quota_exceeded") {
+			t.Fatalf("error is %v, expected an outbox that the quota blocks", err)
+		}
+		time.Sleep(time.Minute)
+		requireOutcomes(t, outbox, key, "b  0")
+	})
+}
+
 func TestCopiedOutboxOrRestoredClusterDiverges(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		storage := newMemoryStorage()

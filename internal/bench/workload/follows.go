@@ -2,6 +2,7 @@ package workload
 
 import (
 	"math"
+	"regexp"
 	"strings"
 
 	"github.com/proofjoin/proofjoin/internal/verify/query"
@@ -27,6 +28,8 @@ const (
     },`
 )
 
+var maxOperationsPattern = regexp.MustCompile(`"max_operations": \d+`)
+
 // FollowSpec describes who follows whom. Its zero value means that the dataset has no follows.
 //
 // Only FollowerCount users have follows, because those of all users would be hundreds of times the other documents,
@@ -41,11 +44,13 @@ type FollowSpec struct {
 func (s *DatasetSpec) HasFollows() bool { return s.Follows != FollowSpec{} }
 
 // GetSchemaJSON returns the bundled social schema, with the collection follows and the activity sets of posts if the dataset has follows.
+// Its quotas count as usual but reject nothing, because one user of a small dataset writes for thousands of people.
 func (d *Dataset) GetSchemaJSON() []byte {
+	text := maxOperationsPattern.ReplaceAllLiteralString(socialschema.JSON, `"max_operations": 1000000000`)
 	if !d.Spec.Dataset.HasFollows() {
-		return []byte(socialschema.JSON)
+		return []byte(text)
 	}
-	text := strings.Replace(socialschema.JSON, collectionsKey, collectionsKey+followsCollection, 1)
+	text = strings.Replace(text, collectionsKey, collectionsKey+followsCollection, 1)
 	return []byte(strings.Replace(text, ownerIndexFields, ownerIndexFields+`, "activity_sets": true`, 1))
 }
 

@@ -5,6 +5,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -56,7 +57,27 @@ func (s *State) hasEmptyState() bool {
 type storedState struct {
 	// Declared is a JSON text within a string, so that a client gets its exact bytes.
 	Declared string `json:"declared"`
+	// DeclaredWithQuotas, unless empty, replaces Declared, which then lacks the quotas. The bundled schema has
+	// quotas, and the commands of 57db603 write only if they can parse Declared.
+	DeclaredWithQuotas string `json:"declared_with_quotas,omitempty"`
 	State
+}
+
+func (c *Catalog) encodeState() ([]byte, error) {
+	definition := c.Declared.CopyDefinition()
+	for number := range definition.Collections {
+		definition.Collections[number].Write.Quota = schema.QuotaDefinition{}
+	}
+	withoutQuotas, err := json.Marshal(definition)
+	if err != nil {
+		return nil, err
+	}
+	stored := storedState{Declared: string(c.Declared.JSON), State: c.State}
+	// Two texts must take no more than the largest schema does.
+	if len(withoutQuotas) < len(c.Declared.JSON) && len(c.Declared.JSON) <= schema.MaxSchemaBytes/2 {
+		stored.Declared, stored.DeclaredWithQuotas = string(withoutQuotas), stored.Declared
+	}
+	return json.Marshal(stored)
 }
 
 // New returns the catalog of a state whose trees conform to s, except for its Backfilling indexes.
@@ -95,7 +116,7 @@ func Decode(public *schema.Schema, state []byte) (*Catalog, error) {
 	if err := json.Unmarshal(state, &stored); err != nil {
 		return nil, fmt.Errorf("%w: the state of its change: %w", schema.ErrInvalidSchema, err)
 	}
-	declared, err := schema.Parse([]byte(stored.Declared))
+	declared, err := schema.Parse([]byte(cmp.Or(stored.DeclaredWithQuotas, stored.Declared)))
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +192,7 @@ func (c *Catalog) compileSchemas() (err error) {
 		return err
 	}
 	if c.Public.Hash != c.Declared.Hash || !c.hasEmptyState() {
-		c.encodedState, err = json.Marshal(storedState{string(c.Declared.JSON), c.State})
+		c.encodedState, err = c.encodeState()
 	}
 	return err
 }

@@ -130,6 +130,9 @@ func (p planner) planCollection(active, declared *schema.Collection) {
 			p.planBuild(newTask(BuildActivitySets, index.Name), isRetained && stored.HasActivitySets)
 		}
 	}
+	if treeName := declared.GetStoredBytesTree(); treeName != "" {
+		p.planBuild(newTask(CountStoredBytes, ""), treeName == active.GetStoredBytesTree())
+	}
 	arePinsRetained := p.arePinsRetained(active, declared)
 	if len(declared.Pins) > 0 {
 		p.planBuild(newTask(BuildPins, ""), arePinsRetained)

@@ -46,6 +46,7 @@ func FindVersion4Key(schemaJSON []byte) string {
 	paths := []string{"revision"}
 	for number, collection := range definition.Collections {
 		path := strictjson.JoinIndex("", "collections", number)
+		paths = append(paths, path+".write.quota")
 		for position := range collection.Indexes {
 			paths = append(paths, strictjson.JoinIndex(path, "indexes", position)+".activity_sets")
 		}

@@ -21,7 +21,7 @@ func clearPrivateKeys(definition *schema.Definition) {
 	definition.Drop, definition.ChangeStream = nil, schema.ChangeStreamDefinition{}
 	for number := range definition.Collections {
 		write := &definition.Collections[number].Write
-		write.DeleterFields, write.Rules = nil, nil
+		write.DeleterFields, write.Rules, write.Quota = nil, nil, schema.QuotaDefinition{}
 		for position := range definition.Collections[number].Indexes {
 			definition.Collections[number].Indexes[position].ActivitySets = false
 		}
@@ -32,6 +32,19 @@ func clearPrivateKeys(definition *schema.Definition) {
 			}
 		}
 	}
+}
+
+// ParsePublic returns the schema that clients read once a cluster conforms to the schema file text.
+func ParsePublic(text []byte) (*schema.Schema, error) {
+	declared, err := schema.Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	finished, err := New(declared)
+	if err != nil {
+		return nil, err
+	}
+	return finished.Public, nil
 }
 
 // IsPublic reports whether every client can parse s.
@@ -68,6 +81,9 @@ func (c *Catalog) getActiveDefinition() schema.Definition {
 			if isPending(BuildActivitySets, index.Name) {
 				collection.Indexes[position].ActivitySets = false
 			}
+		}
+		if isPending(CountStoredBytes, "") {
+			collection.Write.Quota.MaxStoredBytes = 0
 		}
 		if isPending(BuildPins, "") {
 			collection.Pins = nil

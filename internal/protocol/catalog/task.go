@@ -22,6 +22,8 @@ const (
 	BuildEmbedded TaskKind = "build_embedded"
 	// BuildPins makes each document a referrer along all pin paths.
 	BuildPins TaskKind = "build_pins"
+	// CountStoredBytes adds each document to the stored bytes of its owner.
+	CountStoredBytes TaskKind = "count_stored_bytes"
 	// TrimEntries removes the parts that follow those of the Active schema from each document's entries.
 	TrimEntries TaskKind = "trim_entries"
 	// EraseFields removes the values of the dropped fields from each document.
@@ -115,6 +117,8 @@ func (c *Catalog) isBlocked(task Task) bool {
 	case BuildActivitySets:
 		index, _ := collection.FindIndex(task.Name)
 		return c.hasTask(BuildIndex, task.Collection, task.Name) || c.isClearing(index.GetActivityTree())
+	case CountStoredBytes:
+		return c.isClearing(collection.GetStoredBytesTree())
 	case BuildEmbedded:
 		embedded := findEmbedded(collection, task.Name)
 		return c.hasTask(TrimEntries, task.Collection, "") || c.isClearing(embedded.GetCountsTree()) || c.isBuildingEmbedded(collection.Embedded[:embedded.Part-1]...)
@@ -135,7 +139,7 @@ func (c *Catalog) getRank(task Task) int {
 	if task.Kind == ClearTree && slices.ContainsFunc(listTrees(findCollection(c.Declared, task.Collection)), isReused) {
 		return 0
 	}
-	return slices.Index([]TaskKind{BuildIndex, CheckUnique, FinishDeletions, BuildEmbedded, TrimEntries, BuildPins, BuildActivitySets, EraseFields, ClearTree}, task.Kind)
+	return slices.Index([]TaskKind{BuildIndex, CheckUnique, FinishDeletions, BuildEmbedded, TrimEntries, BuildPins, BuildActivitySets, CountStoredBytes, EraseFields, ClearTree}, task.Kind)
 }
 
 // startScan moves the next tasks from Pending to Running, which is empty. All indexes of a collection share a scan.
@@ -176,6 +180,9 @@ func listTrees(collection *schema.Collection) (trees []tree) {
 		}
 	}
 	trees = append(trees, tree{collection.GetFrequentTree(), trie.Plain}, tree{collection.GetTiersTree(), trie.Plain})
+	if name := collection.GetStoredBytesTree(); name != "" {
+		trees = append(trees, tree{name, trie.Plain})
+	}
 	for _, embedded := range collection.Embedded {
 		if embedded.IsCount {
 			trees = append(trees, tree{embedded.GetCountsTree(), trie.Plain})

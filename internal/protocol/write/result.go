@@ -77,6 +77,8 @@ const (
 	OwnerScanRunning
 	ImmutableRuleFailed
 	OutOfRange
+	RateQuotaExceeded
+	StorageQuotaExceeded
 )
 
 // statusText is the stable identifier of a status, and its explanation.
@@ -84,35 +86,37 @@ type statusText struct{ name, description string }
 
 func (s Status) getText() statusText {
 	texts := [...]statusText{
-		Pending:             {"pending", "the write has not executed yet"},
-		Expired:             {"expired", "the write expired before a block included it"},
-		Pruned:              {"pruned", "the result is no longer retained"},
-		Applied:             {"applied", "the write was applied"},
-		Superseded:          {"superseded", "a later write of the same session executed first"},
-		UnknownAccount:      {"unknown_account", "the account does not exist"},
-		UnknownKey:          {"unknown_key", "the signing key does not belong to the account"},
-		Suspended:           {"suspended", "the account is suspended"},
-		WriteLimitExceeded:  {"write_limit_exceeded", "the account exceeded its limit of operations per minute"},
-		PermissionDenied:    {"permission_denied", "the account is not the owner or lacks the required role"},
-		UnknownCollection:   {"unknown_collection", "the schema has no such collection"},
-		InvalidDocument:     {"invalid_document", "the document or key does not conform to the schema"},
-		ConditionFailed:     {"condition_failed", "the condition does not hold"},
-		UniqueViolation:     {"unique_violation", "another document has the same value in a unique index"},
-		KeyDeleted:          {"key_deleted", "the key was permanently deleted and cannot be reused"},
-		AccountExists:       {"account_exists", "the account already exists"},
-		InvalidAccount:      {"invalid_account", "the account would have no key, too many keys or positions, or an invalid or repeated key or role; or an admin would suspend, demote or delete itself"},
-		InvalidSchema:       {"invalid_schema", "the schema is invalid or is not a supported change"},
-		InvalidMembership:   {"invalid_membership", "the membership change is invalid"},
-		TooExpensive:        {"too_expensive", "the write changes more index entries than one block allows; split it"},
-		FutureTimestamp:     {"future_timestamp", "the imported block time is later than the cluster's time, so polling would miss newer documents"},
-		TombstoneConflict:   {"tombstone_conflict", "the imported tombstone's document exists, or its collection is too large to search for it; use a takedown"},
-		AccountDeleted:      {"account_deleted", "the signing account, the changed account or the document's owner is deleted"},
-		PatternRuleFailed:   {"pattern_rule_failed", "a field does not match the pattern in the collection's write rules"},
-		ExistsRuleFailed:    {"exists_rule_failed", "a document that the collection's write rules require is absent"},
-		AbsentRuleFailed:    {"absent_rule_failed", "a document that the collection's write rules forbid exists"},
-		OwnerScanRunning:    {"owner_scan_running", "sign-ups pause until the cluster has found the owners of its documents; send a new write later"},
-		ImmutableRuleFailed: {"immutable_rule_failed", "the write changes a field that a rule of the schema declares immutable"},
-		OutOfRange:          {"out_of_range", "the increment would take a field below its min or above its max"},
+		Pending:              {"pending", "the write has not executed yet"},
+		Expired:              {"expired", "the write expired before a block included it"},
+		Pruned:               {"pruned", "the result is no longer retained"},
+		Applied:              {"applied", "the write was applied"},
+		Superseded:           {"superseded", "a later write of the same session executed first"},
+		UnknownAccount:       {"unknown_account", "the account does not exist"},
+		UnknownKey:           {"unknown_key", "the signing key does not belong to the account"},
+		Suspended:            {"suspended", "the account is suspended"},
+		WriteLimitExceeded:   {"write_limit_exceeded", "the account exceeded its limit of operations per minute"},
+		PermissionDenied:     {"permission_denied", "the account is not the owner or lacks the required role"},
+		UnknownCollection:    {"unknown_collection", "the schema has no such collection"},
+		InvalidDocument:      {"invalid_document", "the document or key does not conform to the schema"},
+		ConditionFailed:      {"condition_failed", "the condition does not hold"},
+		UniqueViolation:      {"unique_violation", "another document has the same value in a unique index"},
+		KeyDeleted:           {"key_deleted", "the key was permanently deleted and cannot be reused"},
+		AccountExists:        {"account_exists", "the account already exists"},
+		InvalidAccount:       {"invalid_account", "the account would have no key, too many keys or positions, or an invalid or repeated key or role; or an admin would suspend, demote or delete itself"},
+		InvalidSchema:        {"invalid_schema", "the schema is invalid or is not a supported change"},
+		InvalidMembership:    {"invalid_membership", "the membership change is invalid"},
+		TooExpensive:         {"too_expensive", "the write changes more index entries than one block allows; split it"},
+		FutureTimestamp:      {"future_timestamp", "the imported block time is later than the cluster's time, so polling would miss newer documents"},
+		TombstoneConflict:    {"tombstone_conflict", "the imported tombstone's document exists, or its collection is too large to search for it; use a takedown"},
+		AccountDeleted:       {"account_deleted", "the signing account, the changed account or the document's owner is deleted"},
+		PatternRuleFailed:    {"pattern_rule_failed", "a field does not match the pattern in the collection's write rules"},
+		ExistsRuleFailed:     {"exists_rule_failed", "a document that the collection's write rules require is absent"},
+		AbsentRuleFailed:     {"absent_rule_failed", "a document that the collection's write rules forbid exists"},
+		OwnerScanRunning:     {"owner_scan_running", "sign-ups pause until the cluster has found the owners of its documents; send a new write later"},
+		ImmutableRuleFailed:  {"immutable_rule_failed", "the write changes a field that a rule of the schema declares immutable"},
+		OutOfRange:           {"out_of_range", "the increment would take a field below its min or above its max"},
+		RateQuotaExceeded:    {"rate_quota_exceeded", "the account exceeded the collection's quota of operations; send a new write after its period"},
+		StorageQuotaExceeded: {"storage_quota_exceeded", "the account would exceed the collection's quota of stored bytes; delete some of its documents"},
 	}
 	if int(s) < len(texts) && texts[s].name != "" {
 		return texts[s]

@@ -26,7 +26,7 @@ type TreeSource interface {
 // looks for documents that have a tombstone or a future block time. It keeps temporary files in
 // temporaryDirectory. During a schema change, it checks what the public schema describes.
 func Check(ctx context.Context, temporaryDirectory string, current *catalog.Catalog, source TreeSource, options Options) (int64, error) {
-	options.stored, options.activityPart = source, current.EncodeActivityPart()
+	options.stored, options.activityPart, options.storedBytesTrees = source, current.EncodeActivityPart(), listStoredBytesTrees(current)
 	partCounts := map[string]int{}
 	for _, collection := range current.Public.Collections {
 		for _, index := range collection.Indexes {

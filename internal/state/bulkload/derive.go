@@ -64,11 +64,12 @@ type derivation struct {
 	passSlots chan struct{}
 	now       time.Time
 	// stored is the state that Check compares with, or nil.
-	stored         TreeSource
-	activityPart   []byte
-	onDeletedOwner func(owner string)
-	onViolation    func(error)
-	violationMutex sync.Mutex
+	stored           TreeSource
+	activityPart     []byte
+	storedBytesTrees map[string]string
+	onDeletedOwner   func(owner string)
+	onViolation      func(error)
+	violationMutex   sync.Mutex
 
 	documentCount atomic.Int64
 	onProgress    func(Progress)
@@ -83,7 +84,7 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 	defer cancel(nil)
 	d := &derivation{
 		ctx: ctx, schema: dataSchema, consume: consume, now: options.Now, stored: options.stored, onProgress: options.OnProgress, onDeletedOwner: options.OnDeletedOwner,
-		onViolation: options.OnViolation, activityPart: options.activityPart,
+		onViolation: options.OnViolation, activityPart: options.activityPart, storedBytesTrees: options.storedBytesTrees,
 		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)), passSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 	for _, collection := range dataSchema.Collections {
@@ -123,6 +124,7 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 		runTask(&builders, func() error { return d.derivePrimaryIndex(t) })
 		runTask(&builders, func() error { return d.deriveSecondaryIndexes(t) })
 		runTask(&builders, func() error { return d.deriveActivitySets(t) })
+		runTask(&builders, func() error { return d.deriveStoredBytes(t) })
 		runTask(&builders, func() error { return d.deriveDanglingCounts(t) })
 		runTask(&builders, func() error { return d.checkTombstones(t) })
 	}

@@ -55,6 +55,8 @@ type Options struct {
 	stored TreeSource
 	// activityPart is the schema.ActivityPart of the state.
 	activityPart []byte
+	// storedBytesTrees is listStoredBytesTrees of the state.
+	storedBytesTrees map[string]string
 	// onEstimate is set by Load. It receives about the sizes of the indexes, before the first tree is derived.
 	onEstimate func([]store.TreeSize)
 }
@@ -76,7 +78,7 @@ func Load(ctx context.Context, directory string, dataSchema *schema.Schema, shar
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return Result{}, err
 	}
-	options.activityPart = genesis.EncodeActivityPart()
+	options.activityPart, options.storedBytesTrees = genesis.EncodeActivityPart(), listStoredBytesTrees(genesis)
 	var sizes []store.TreeSize
 	options.onEstimate = func(estimated []store.TreeSize) { sizes = estimated }
 	loader, err := store.NewLoader(directory, store.Options{CacheBytes: options.CacheBytes, EstimateTrees: func() []store.TreeSize { return sizes }})

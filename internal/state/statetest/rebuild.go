@@ -75,6 +75,9 @@ func buildTrees(current *catalog.Catalog, documents []schema.Document, stored *s
 		for _, index := range collection.Indexes {
 			r.addIndex(index)
 		}
+		if collection.Quota.MaxStoredBytes != 0 {
+			r.addStoredBytes(collection)
+		}
 	}
 	for _, collection := range s.Collections {
 		if err := r.addCopies(collection, stored); err != nil {
@@ -177,4 +180,16 @@ func (r *rebuild) addIndex(index *schema.Index) {
 	if r.addTree(index.Tree, index.Kind, leaves); index.HasActivitySets {
 		r.addTree(index.GetActivityTree(), trie.Plain, BuildActivitySets(index, leaves))
 	}
+}
+
+func (r *rebuild) addStoredBytes(collection *schema.Collection) {
+	totals := map[string]int{}
+	for _, document := range r.rows[collection] {
+		totals[string(document.values[collection.OwnerField.Number])] += len(document.key) + len(document.parts[schema.BodyPart])
+	}
+	var leaves []trie.Leaf
+	for owner, total := range totals {
+		leaves = append(leaves, trie.Leaf{Key: schema.GetStoredBytesKey(schema.Value(owner)), Value: trie.NewValue(schema.AppendCount(nil, uint64(total)))})
+	}
+	r.addTree(collection.GetStoredBytesTree(), trie.Plain, leaves)
 }

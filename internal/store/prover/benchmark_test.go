@@ -12,6 +12,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -99,7 +100,7 @@ type fixture struct {
 }
 
 func newFixture(b *testing.B) *fixture {
-	f := &fixture{schema: must(schema.Parse([]byte(socialschema.JSON))), dataset: must(workload.NewDataset(must(workload.Load(*workloadPath)), *workloadScale))}
+	f := &fixture{schema: must(catalog.ParsePublic([]byte(socialschema.JSON))), dataset: must(workload.NewDataset(must(workload.Load(*workloadPath)), *workloadScale))}
 	directory := *storeDirectory
 	if directory == "" {
 		directory = b.TempDir()

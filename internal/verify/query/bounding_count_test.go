@@ -3,6 +3,7 @@ package query_test
 import (
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social/socialschema"
@@ -15,7 +16,7 @@ func TestCountOfZeroSparesTheReadOfTheViewersLike(t *testing.T) {
 			"id": getPostID(number), "owner": getUserID(0), "topic": "t", "created_at": getPostTime(number), "text": "",
 		}})
 	}
-	f, r := newFixture(t, must(schema.Parse([]byte(socialschema.JSON))), records), newFeedRequest(socialschema.TopicTimeline, "t", 5)
+	f, r := newFixture(t, must(catalog.ParsePublic([]byte(socialschema.JSON))), records), newFeedRequest(socialschema.TopicTimeline, "t", 5)
 	r.parameters["viewer"] = getUserID(1)
 	// A client of the first version reads each like.
 	for isCompact, expected := range map[bool]int{true: 1, false: 5} {

@@ -12,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/bench/reference"
 	"github.com/proofjoin/proofjoin/internal/bench/workload"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/tool/jsonl"
 	"github.com/proofjoin/proofjoin/internal/verify/query"
@@ -48,7 +49,7 @@ func TestJoinIndexNeverEnlargesAProofOfAWorkload(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			spec := must(workload.Load(path))
 			dataset := must(workload.NewDataset(spec, 2000/float64(spec.Dataset.PostCount)))
-			s := must(schema.Parse(dataset.GetSchemaJSON()))
+			s := must(catalog.ParsePublic(dataset.GetSchemaJSON()))
 			m := &feedBenchmark{snapshot: loadSnapshot(t, s, must(dataset.Genesis(s, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))))}
 			m.drawFeeds(s, dataset.NewReads(workload.Process{Count: 1}), 500)
 			requireNoLargerThanBypassed(t, s, m)
@@ -63,7 +64,7 @@ func TestJoinIndexNeverEnlargesAProofOfRealData(t *testing.T) {
 	}
 	file := must(os.Open(path))
 	defer file.Close()
-	s, timelines := must(schema.Parse([]byte(socialschema.JSON))), map[reference.Timeline]bool{}
+	s, timelines := must(catalog.ParsePublic([]byte(socialschema.JSON))), map[reference.Timeline]bool{}
 	documents := must(jsonl.NewReader(file, s, nil)).All()
 	m := &feedBenchmark{snapshot: loadSnapshot(t, s, []bulkload.Shard{func(yield func(schema.Document, error) bool) {
 		for document, err := range documents {
@@ -110,7 +111,7 @@ func TestLargestFeedFitsEveryLimit(t *testing.T) {
 			schema.Record{Collection: "likes", Fields: fields{"owner": pad(0, 128), "post": id, "created_at": getPostTime(number)}},
 			schema.Record{Collection: "moderation", Fields: fields{"post": id, "label": 65535, "reason": pad(number, 1024)}})
 	}
-	f, r := newFixture(t, must(schema.Parse([]byte(socialschema.JSON))), records), newFeedRequest(socialschema.TopicTimeline, pad(0, 128), pageSize)
+	f, r := newFixture(t, must(catalog.ParsePublic([]byte(socialschema.JSON))), records), newFeedRequest(socialschema.TopicTimeline, pad(0, 128), pageSize)
 	r.parameters["viewer"] = pad(0, 128)
 	for _, r := range []request{r, r.withBypass()} {
 		if size, rowCount := len(f.prove(r)), f.read(r).Page().Len(); size > api.MaxResponseBytes/2 || rowCount != pageSize {

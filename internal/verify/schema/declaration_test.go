@@ -35,3 +35,19 @@ func TestInvalidPeriodsAndActivitySetsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidQuotasAreRefused(t *testing.T) {
+	const format = `{"version": 1, "collections": [{"name": "posts", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 8}],
+		"write": {%s}}]}`
+	for keys, expected := range map[string]string{
+		`"quota": {"max_stored_bytes": 1}`:                                                "needs write.owner_field",
+		`"owner_field": "id", "quota": {"max_stored_bytes": -1}`:                          "no negative value",
+		`"owner_field": "id", "quota": {"max_operations": 1}`:                             "period_seconds is 0",
+		`"owner_field": "id", "quota": {"period_seconds": 60}`:                            "need a max_operations",
+		`"owner_field": "id", "quota": {"max_operations": 1, "period_seconds": 31622401}`: "expected 1 to",
+	} {
+		if _, err := schema.Parse(fmt.Appendf(nil, format, keys)); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "line 2") {
+			t.Errorf("%s: error is %v, expected %q on line 2", keys, err, expected)
+		}
+	}
+}

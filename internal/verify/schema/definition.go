@@ -59,6 +59,7 @@ type WriteDefinition struct {
 	// DeleterFields are paths to further accounts that may delete the document.
 	DeleterFields []string         `json:"deleter_fields,omitempty"`
 	Rules         []RuleDefinition `json:"rules,omitempty"`
+	Quota         QuotaDefinition  `json:"quota,omitzero"`
 }
 
 // IndexDefinition declares a secondary index.

@@ -113,7 +113,7 @@ func (c compiler) compileSchema() error {
 	c.Accounts, c.Tombstones = c.Collections[0], c.Collections[1]
 	// Each pass depends on the earlier passes over all collections.
 	for _, pass := range []func(*Collection, *CollectionDefinition, string) error{
-		c.compileFields, c.compilePeriods, c.compileReferences, c.compileWrite, c.compileRules, c.compileEmbedded, c.compileIndexes, c.compilePins,
+		c.compileFields, c.compilePeriods, c.compileReferences, c.compileWrite, c.compileQuota, c.compileRules, c.compileEmbedded, c.compileIndexes, c.compilePins,
 	} {
 		for number, collection := range c.Collections {
 			if err := pass(collection, &definitions[number], strictjson.JoinIndex("", "collections", number-systemCollectionCount)); err != nil {

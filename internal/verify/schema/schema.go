@@ -83,6 +83,8 @@ type Collection struct {
 	LookupRules []*LookupRule
 	// ImmutableFields lists the fields that no put or update of a stored document may change.
 	ImmutableFields []*Field
+	// Quota is the zero value in a public schema.
+	Quota QuotaDefinition
 	// BlockTimeField, if not nil, gets the block's timestamp in a live write. It is in the body.
 	BlockTimeField *Field
 	// PeriodFields lists the fields that have a Period. It is empty in a public schema.

@@ -8,7 +8,18 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { Worker } from "node:worker_threads";
 import type { Services } from "../src/client/writer.js";
-import { Client, formatJson, from, type Operation, parseJson, parseKey, Query, type QueryNode, type Row } from "../src/index.js";
+import {
+  Client,
+  formatJson,
+  from,
+  generateKey,
+  type Operation,
+  parseJson,
+  parseKey,
+  Query,
+  type QueryNode,
+  type Row,
+} from "../src/index.js";
 import { EXECUTABLE, startProofjoin } from "./processes.js";
 import { createRandom, generateJsonText, pickElement, type Random } from "./random.js";
 
@@ -280,6 +291,23 @@ test("a row with a hidden field that has since been dropped is written only if t
   await putRows("dropped", absent);
   await assert.rejects(putRows("dropped", present), { code: "invalid_request", message: /has no field "link"/ });
   assert.deepEqual((await session.query(from("dropped").build())).page, [{ id: 0 }, { id: 1 }]);
+});
+
+test("a quota rejects a write by its reason, and the fetched schema declares it", async () => {
+  const quota = { max_operations: 2, period_seconds: 3600, max_stored_bytes: 100 };
+  const fields = [
+    { name: "owner", type: "string", max_bytes: 8 },
+    { name: "text", type: "string" },
+  ];
+  const limited = { name: "limited", fields, primary_key: ["owner"], write: { owner_field: "owner", quota } };
+  await changeSchema(({ collections }) => collections.push(limited));
+  assert.ok((await session.fetchSchema()).includes(JSON.stringify(quota)));
+  const key = generateKey("ann");
+  await session.write(admin, [{ kind: "create_account", owner: "ann", keys: [key.publicKey] }]);
+  const put = (text: string): Operation => ({ kind: "put", collection: "limited", fields: { owner: "ann", text } });
+  await assert.rejects(session.write(key, [put("x".repeat(100))]), { reason: "storage_quota_exceeded" });
+  await assert.rejects(session.write(key, ["a", "b", "c"].map(put)), { reason: "rate_quota_exceeded", operationIndex: 2 });
+  await session.write(key, ["a", "b"].map(put));
 });
 
 test("concurrent increments of one session all apply, and a later put follows them", async () => {

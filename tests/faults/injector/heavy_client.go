@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social/socialschema"
@@ -53,7 +54,7 @@ type writer struct {
 }
 
 func newHeavyClient(ctx context.Context, cluster *manifest.Manifest, adminKey *proofjoin.Key, recorder *history.Recorder) (*heavyClient, error) {
-	bundled, err := schema.Parse([]byte(socialschema.JSON))
+	bundled, err := catalog.ParsePublic([]byte(socialschema.JSON))
 	if err != nil {
 		return nil, err
 	}

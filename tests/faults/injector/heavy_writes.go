@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
-	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -159,7 +159,7 @@ func (r *round) getHeavyClientWithNotes() (*heavyClient, error) {
 		return nil, err
 	}
 	end := strings.LastIndex(socialschema.JSON, "]")
-	extended, err := schema.Parse([]byte(socialschema.JSON[:end] + "," + notesCollection + socialschema.JSON[end:]))
+	extended, err := catalog.ParsePublic([]byte(socialschema.JSON[:end] + "," + notesCollection + socialschema.JSON[end:]))
 	if err != nil || extended.Hash == heavy.schema.Hash {
 		return heavy, err
 	}

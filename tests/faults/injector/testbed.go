@@ -13,6 +13,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
@@ -54,7 +55,11 @@ type testbed struct {
 // start creates and starts the cluster. The caller calls close, also after an error.
 func (b *testbed) start(ctx context.Context) (err error) {
 	directory := filepath.Join(b.Directory, "cluster")
-	err = cluster.Init(ctx, cluster.InitOptions{Directory: directory, Replicas: b.ReplicaCount, Settings: b.Settings, Genesis: b.Dataset.Genesis})
+	// The public schema has no quotas, which would refuse a part of an overload.
+	if b.schema, err = catalog.ParsePublic([]byte(socialschema.JSON)); err != nil {
+		return err
+	}
+	err = cluster.Init(ctx, cluster.InitOptions{Directory: directory, SchemaJSON: b.schema.JSON, Replicas: b.ReplicaCount, Settings: b.Settings, Genesis: b.Dataset.Genesis})
 	if err != nil {
 		return err
 	}
@@ -65,9 +70,6 @@ func (b *testbed) start(ctx context.Context) (err error) {
 		return err
 	}
 	if b.adminKey, err = proofjoin.LoadKey(b.cluster.AdminKeyPath()); err != nil {
-		return err
-	}
-	if b.schema, err = schema.Parse([]byte(socialschema.JSON)); err != nil {
 		return err
 	}
 	for index, process := range b.cluster.Replicas {

@@ -25,6 +25,8 @@ interface Task {
 
 interface StoredState {
   declared: string;
+  /** Replaces `declared`, which then lacks the quotas. */
+  declared_with_quotas?: string;
   running?: Task[];
   pending?: Task[];
   violations?: { collection: string; index: string; primary_keys: string[] }[];
@@ -73,7 +75,7 @@ export function isCatalogWithheld(proof: Proof): boolean {
 /** `schema` is that of `proof`. */
 export function decodeCatalog(schema: Schema, proof: Proof): Catalog {
   const text = decodeUtf8(getPart(findLeaf(proof), STATE_PART));
-  const state = text ? (parseJson(text, "the state of the schema change") as StoredState) : { declared: schema.json };
+  const state: StoredState = text ? (parseJson(text, "the state of the schema change") as StoredState) : { declared: schema.json };
   const violations = (state.violations ?? []).map(({ collection, index, primary_keys }) => {
     if (primary_keys[0] === primary_keys[1])
       return `index ${collection}/${index} is not unique: two documents had the same values, and one has since been removed`;
@@ -83,7 +85,7 @@ export function decodeCatalog(schema: Schema, proof: Proof): Catalog {
   const tasks = [...(state.running ?? []), ...(state.pending ?? [])];
   return {
     schema,
-    declaredJson: state.declared,
+    declaredJson: state.declared_with_quotas ?? state.declared,
     revisionHeight: state.revision_height ?? 0,
     failedChecks: state.failed_checks ?? [],
     tasks: tasks.map(describeTask),

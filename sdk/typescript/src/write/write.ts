@@ -45,6 +45,8 @@ const STATUS_NAMES = [
   "owner_scan_running",
   "immutable_rule_failed",
   "out_of_range",
+  "rate_quota_exceeded",
+  "storage_quota_exceeded",
 ];
 
 /** How a later write names one that it supersedes. */

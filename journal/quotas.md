@@ -1,0 +1,49 @@
+# Quotas
+
+## Problem
+
+A new account stored 88,000 posts in 5 s. The write limit of an account is off unless a moderator sets it, and nothing bounded its bytes. New clusters need limits by default,
+but a counter for each account is one more changed entry in a write that has about seven, and the cost of a write is the main job's bottleneck.
+
+## Options
+
+`go test ./internal/state -run NONE -bench 'Execute$/mix' -benchtime 1x -workload workloads/large-app.json -scale 0.002 -cache 200000000 -block-writes 2000 -schema FILE`, one run each,
+with limits that reject nothing, and a temporary count of the changed leaves and the results of each commit. The machine was overloaded, so there are no times.
+
+| Quotas on `profiles`, `posts` and `likes` | Entries of a write | Added | Units | Leaves loaded |
+|---|--:|--:|--:|--:|
+| None | 7.358 | | 59.43 | 5.51 |
+| Rate and stored bytes | 8.973 | 21.9% | 70.96 | 5.66 |
+| Rate | 8.163 | 10.9% | 65.18 | 5.49 |
+| Rate, with 1 free operation in each block | 7.469 | 1.5% | 60.23 | 5.66 |
+| That, and stored bytes on `posts` | 7.603 | 3.3% | 61.19 | 5.77 |
+| **Rate, with 4 free** (the bundled schema) | 7.364 | 0.1% | 59.48 | 5.50 |
+
+The entries are exact. The loads depend on the cache, and vary by about 3% without regard to the quotas: the third row has fewer than the fourth. By construction, a free operation
+reads nothing, and a limit of stored bytes on `posts` adds at most one read for each new or deleted post, which is 0.16 for a write.
+
+The wrong guess was that one free operation would suffice. In a dataset of 60,000 users, the busiest often write twice in a block of 2,000 writes.
+
+The price of `free_per_block` is precision: an account gets 2,400 more operations a minute at 10 blocks a second. So the bundled schema admits about 90 posts a second for long,
+where 17,600 went in before. It has no limit of stored bytes, because that costs every post 1.8% of all entries and a read of a random leaf, and would still leave `likes` unbounded. One key adds it.
+
+These were compared by reasoning:
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Limit only `posts` in the bundled schema | No | A like needs no post, so the same account could fill the disk with likes |
+| Count the entries of `by_owner` in the window | No | A deletion would return the quota, and an edit would not count |
+| Counters in the account's leaf, which each write reads anyway | A tree of their own | It saves the read and not the entry, and an imported owner has no account |
+| A token bucket, stored only while it is not full | Fixed windows | It needs the previous block's timestamp in the state, and its leaves have no order in which to prune them |
+| Windows that start at multiples of the period | An offset for each account | One block would prune all counters, and all limited apps would retry together |
+| Stored bytes as a count of writes, or as a function of the documents | A function | Takedowns, dropped fields, both imports and `check` then need no special case, and a test can compare it with a rebuild |
+| The owner's name as the key | Its hash | A takedown would have to purge the tree |
+| One rejection or two | Two | An outbox must keep an entry above the rate. It must give up one above the stored bytes, or the deletion behind it would never run |
+
+## Earlier releases
+
+The commands of 57db603 parse the declared schema before each write, and refuse an unknown key. With a quota in the bundled schema, `put` and `import` would have failed on every new
+cluster. So the state has the declared text twice, with and without the quotas. That release's `account create`, `put`, `update`, `delete`, `feed`, `export`, `import`, `schema show`
+and `status` ran against a new cluster. Reading the declared schema of a new cluster now takes two requests, as it does after any schema change.
+
+A cluster for a workload gets the same quotas with a limit of a billion, because one user of a small dataset writes for thousands of people. Its cost is that of the last row.
