@@ -66,6 +66,7 @@ func newRootCommand() *cobra.Command {
 		newServeCommand(),
 		newStatusCommand(),
 		newVerifyConflictCommand(),
+		newWitnessCommand(),
 	)
 	return root
 }

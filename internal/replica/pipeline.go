@@ -40,6 +40,7 @@ type pipeline struct {
 	// lastWriteHeight is that of the newest executed block with writes. It is stored before latest.
 	lastWriteHeight atomic.Uint64
 	logTail         logTailCache
+	headers         headerRing
 	// isPreloaded is set when preload returns.
 	isPreloaded atomic.Bool
 	// unprepared has an element for each block with writes from its signature checks until it has executed.
@@ -242,6 +243,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 		schemaChange: schemaChange,
 	}
 	p.position, p.headerHash = block.Position, root.Header.Hash()
+	p.headers.addHeader(root.Header)
 	r.waiters.AddBlock(block.Height, block.changedKeys)
 	if len(block.content.Writes) > 0 {
 		p.lastWriteHeight.Store(block.Height)

@@ -139,3 +139,19 @@ func (s *server) handleEpochs(r *request) error {
 	r.response.body = (&api.EpochsResponse{Transitions: api.LimitTransitions(transitions)}).Append(nil)
 	return nil
 }
+
+func (s *server) handleHeaders(r *request) error {
+	var decoded api.HeadersRequest
+	if err := decoded.Decode(r.body); err != nil {
+		return refuseMalformed(err)
+	}
+	if err := s.replica.CheckReadLimit(); err != nil {
+		return err
+	}
+	headers, err := s.replica.ListHeaders(decoded)
+	if err != nil {
+		return err
+	}
+	r.response.body = (&api.HeadersResponse{Headers: headers}).Append(nil)
+	return nil
+}

@@ -60,7 +60,7 @@ func (r *Remote) runProbes(ctx context.Context, store *trust.Store, probes []cer
 		probe := &probes[index]
 		group.Go(func() error {
 			var response api.ProofResponse
-			err := r.postMessage(ctx, probe.endpoint, api.ResultsPath, (&api.ResultsRequest{Root: probe.selector}).Append(nil), response.Decode)
+			err := r.PostMessage(ctx, probe.endpoint, api.ResultsPath, (&api.ResultsRequest{Root: probe.selector}).Append(nil), response.Decode)
 			if err == nil {
 				probe.certificate = bytes.Clone(response.Certificate)
 			}
@@ -120,12 +120,12 @@ func (r *Remote) verifyCertificate(ctx context.Context, store *trust.Store, data
 func (r *Remote) followTransition(ctx context.Context, store *trust.Store, endpoint string) bool {
 	signers := store.GetSigners()
 	var response api.EpochsResponse
-	err := r.postMessage(ctx, endpoint, api.EpochsPath, (&api.EpochsRequest{Epoch: signers.Epoch()}).Append(nil), response.Decode)
+	err := r.PostMessage(ctx, endpoint, api.EpochsPath, (&api.EpochsRequest{Epoch: signers.Epoch()}).Append(nil), response.Decode)
 	return err == nil && len(response.Transitions) > 0 && store.FollowTransitions(signers, response.Transitions[:1]) == nil
 }
 
-// postMessage sends a request of the client API, and calls decode with the body of its response.
-func (r *Remote) postMessage(ctx context.Context, endpoint, path string, body []byte, decode func([]byte) error) error {
+// PostMessage sends a request of the client API, and calls decode with the body of its response.
+func (r *Remote) PostMessage(ctx context.Context, endpoint, path string, body []byte, decode func([]byte) error) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(endpoint, "/")+path, bytes.NewReader(body))

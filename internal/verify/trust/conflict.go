@@ -37,23 +37,27 @@ func findConflict(first, second *certificate.Certificate) *ConflictError {
 	if first.Header.Height > second.Header.Height {
 		first, second = second, first
 	}
-	lower := &first.Header
-	higher := &second.Header
-	var reason string
-	switch {
-	case differAtOneHeight(lower, higher):
-		reason = fmt.Sprintf("height %d has two headers", lower.Height)
-	case breaksHashChain(lower, higher):
-		reason = fmt.Sprintf("height %d follows another header than that of height %d", higher.Height, lower.Height)
-	case reversesTime(lower, higher):
-		reason = fmt.Sprintf("height %d has an earlier timestamp than height %d", higher.Height, lower.Height)
-	default:
+	reason := explainConflict(&first.Header, &second.Header)
+	if reason == "" {
 		return nil
 	}
 	return &ConflictError{
 		Certificates: [2]string{EncodeCertificate(first), EncodeCertificate(second)},
-		Reason:       fmt.Sprintf("in epoch %d, %s", lower.Epoch, reason),
+		Reason:       fmt.Sprintf("in epoch %d, %s", first.Header.Epoch, reason),
 	}
+}
+
+// explainConflict returns "" if one history can have both headers. The height of lower is at most that of higher.
+func explainConflict(lower, higher *certificate.Header) string {
+	switch {
+	case differAtOneHeight(lower, higher):
+		return fmt.Sprintf("height %d has two headers", lower.Height)
+	case breaksHashChain(lower, higher):
+		return fmt.Sprintf("height %d follows another header than that of height %d", higher.Height, lower.Height)
+	case reversesTime(lower, higher):
+		return fmt.Sprintf("height %d has an earlier timestamp than height %d", higher.Height, lower.Height)
+	}
+	return ""
 }
 
 func differAtOneHeight(lower, higher *certificate.Header) bool {
@@ -77,9 +81,13 @@ func EncodeCertificate(source *certificate.Certificate) string {
 
 // DecodeCertificate is the inverse of EncodeCertificate. It checks no signature.
 func DecodeCertificate(text string) (*certificate.Certificate, error) {
+	return decodeHex(text, certificate.Decode)
+}
+
+func decodeHex[T any](text string, decode func([]byte) (T, error)) (decoded T, err error) {
 	data, err := hex.DecodeString(text)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", certificate.ErrInvalid, err)
+		return decoded, fmt.Errorf("%w: %w", certificate.ErrInvalid, err)
 	}
-	return certificate.Decode(data)
+	return decode(data)
 }
