@@ -326,13 +326,13 @@ func (c *Client) exchangeNonce(ctx context.Context) error {
 			if err := response.Decode(reply.Body()); err != nil {
 				return rejectResponse(err)
 			}
-			header, err := c.verifyCertificate(response.Certificate)
+			verified, err := c.verifyCertificate(response.Certificate)
 			if err == nil {
-				err = trust.VerifyNonce(request.Nonce, response.BatchProof, response.BlockProof, header.NonceRoot)
+				err = trust.VerifyNonce(request.Nonce, response.BatchProof, response.BlockProof, verified.Header.NonceRoot)
 			}
 			if err == nil {
-				c.time.Synchronize(header, sent, c.readClock())
-				c.nonceHeight.Raise(header.Height)
+				c.time.Synchronize(&verified.Header, sent, c.readClock())
+				c.nonceHeight.Raise(verified.Header.Height)
 			}
 			return rejectResponse(err)
 		}

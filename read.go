@@ -210,7 +210,7 @@ type readAttempt struct {
 	client       *Client
 	scope        readScope
 	request      api.QueryRequest
-	known        *certificate.Header
+	known        *certificate.Certificate
 	cached       *schemaCache
 	base         *delta.Base
 	freshness    freshnessRequest
@@ -237,13 +237,13 @@ func (a *readAttempt) selectFreshRoot() {
 	// A read of the schema alone is there to learn something new. A root that only the last exchange proves fresh
 	// would start the next one.
 	mayReuse := a.client.options.PreferVerifiedRoot && !a.scope.prefersNewest && len(a.request.Template) > 0
-	root.PreferKnown = mayReuse && a.known != nil && evidence.IsFreshByTimestamp(a.known.Timestamp, maxAge)
+	root.PreferKnown = mayReuse && a.known != nil && evidence.IsFreshByTimestamp(a.known.Header.Timestamp, maxAge)
 }
 
 func (a *readAttempt) encodeRequest() []byte {
 	root := &a.request.Root
 	if snapshot := a.scope.snapshot; snapshot != nil {
-		a.known, root.Height, root.Lease = snapshot.header.Load(), snapshot.height, snapshot.leaseEndpoint != ""
+		a.known, root.Height, root.Lease = snapshot.certificate.Load(), snapshot.height, snapshot.leaseEndpoint != ""
 	} else {
 		a.selectFreshRoot()
 	}
@@ -301,15 +301,16 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 			workspace.release()
 		}
 	}()
-	header, encoded, err := a.client.openResponse(response.Body(), a.known)
+	verified, encoded, err := a.client.openResponse(response.Body(), a.known)
 	if a.scope.snapshot != nil && errors.Is(err, trust.ErrEarlierEpoch) {
 		// The epoch is unverified, so this is a refusal, which is final only if several replicas agree.
 		return nil, failover.Fail(failover.Refused, api.Refusef(api.NotRetained, "the voters that certified height %d have retired", a.scope.snapshot.height))
 	} else if err != nil {
 		return nil, rejectResponse(err)
 	}
+	header := &verified.Header
 	isDelta, err := a.verifyProof(encoded, header.StateRoot, &workspace.proof)
-	if err != nil && header == a.known {
+	if err != nil && verified == a.known {
 		a.client.fetchOmittedCertificate(response.Endpoint, header.Height)
 	}
 	if err != nil && isDelta {
@@ -325,7 +326,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	result.Info = Info{
 		Height: header.Height, RootTime: header.Time().UTC(), StateRoot: header.StateRoot,
 		RequestBytes: a.requestBytes, ResponseBytes: len(response.Body()), TransferredBytes: response.TransferredBytes,
-		IsDelta: isDelta, Endpoint: response.Endpoint,
+		IsDelta: isDelta, Endpoint: response.Endpoint, certificate: verified,
 	}
 	switch {
 	case len(a.request.Template) > 0:
@@ -346,7 +347,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 		a.isProofCached = a.client.proofs.Add(*a.page, a.proof, a.heldParts, result.answer.SharesProofAcrossPages())
 	}
 	a.freshness.hasFasterRetry = a.isProofCached && a.request.Root.AcceptsCompact && !a.isRefresh && result.ResponseBytes > failover.LargeBytes
-	if err := a.acceptHeader(ctx, header); err != nil {
+	if err := a.acceptHeader(ctx, verified); err != nil {
 		return nil, err
 	}
 	if err != nil {
@@ -355,9 +356,10 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	return result, nil
 }
 
-func (a *readAttempt) acceptHeader(ctx context.Context, header *certificate.Header) error {
+func (a *readAttempt) acceptHeader(ctx context.Context, verified *certificate.Certificate) error {
+	header := &verified.Header
 	if a.scope.snapshot != nil {
-		return a.scope.snapshot.acceptHeader(header)
+		return a.scope.snapshot.acceptHeader(verified)
 	}
 	if header.Height < a.request.Root.MinHeight {
 		return rejectResponse(fmt.Errorf("%w: its height is %d, expected at least %d", ErrStaleRoot, header.Height, a.request.Root.MinHeight))

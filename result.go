@@ -12,6 +12,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 )
 
 // Info describes how an answer was proven.
@@ -37,6 +38,18 @@ type Info struct {
 	VerificationTime time.Duration
 	// Endpoint is the base URL that answered.
 	Endpoint string
+
+	// certificate is shared and immutable, so a read pays for no copy. It is nil for a cached page.
+	certificate *certificate.Certificate
+}
+
+// Certificate returns the verified certificate of the answer's header in hexadecimal, which `proofjoin witness` compares with
+// the replicas' history. It returns "" if IsCached is set, because a stored page has only its header.
+func (i Info) Certificate() string {
+	if i.certificate == nil {
+		return ""
+	}
+	return trust.EncodeCertificate(i.certificate)
 }
 
 // Rows is the result of a page, a join or a sibling: Len, At and All give its rows, and Count and

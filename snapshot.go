@@ -16,8 +16,8 @@ import (
 type Snapshot struct {
 	client *Client
 	height uint64
-	// header is nil until an answer has carried the height's certificate.
-	header atomic.Pointer[certificate.Header]
+	// certificate is nil until an answer has carried it.
+	certificate atomic.Pointer[certificate.Certificate]
 	// leaseEndpoint is the endpoint that holds the lease, or empty if there is none.
 	leaseEndpoint string
 }
@@ -38,7 +38,7 @@ func (s *Session) LeaseSnapshot(ctx context.Context) (*Snapshot, error) {
 	}
 	defer result.Release()
 	snapshot := &Snapshot{client: s.client, height: result.Height, leaseEndpoint: result.Endpoint}
-	snapshot.header.Store(result.header)
+	snapshot.certificate.Store(result.certificate)
 	return snapshot, nil
 }
 
@@ -55,11 +55,11 @@ func (s *Snapshot) FetchSchema(ctx context.Context) ([]byte, error) {
 	return s.client.fetchSchema(ctx, readScope{snapshot: s})
 }
 
-// acceptHeader fails the attempt unless header is the snapshot's.
-func (s *Snapshot) acceptHeader(header *certificate.Header) error {
-	if header.Height != s.height {
+// acceptHeader fails the attempt unless the header of verified is the snapshot's.
+func (s *Snapshot) acceptHeader(verified *certificate.Certificate) error {
+	if header := &verified.Header; header.Height != s.height {
 		return rejectResponse(fmt.Errorf("the answer is at height %d, expected %d", header.Height, s.height))
 	}
-	s.header.Store(header)
+	s.certificate.Store(verified)
 	return nil
 }

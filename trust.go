@@ -19,19 +19,19 @@ const (
 	epochTaskTimeout  = 5 * time.Second
 )
 
-func getHeight(header *certificate.Header) uint64 {
-	if header == nil {
+func getHeight(known *certificate.Certificate) uint64 {
+	if known == nil {
 		return 0
 	}
-	return header.Height
+	return known.Header.Height
 }
 
 // verifyCertificate also starts to follow the epochs if the certificate claims a later one. The
 // claim is unverified, so the caller retries instead of waiting.
-func (c *Client) verifyCertificate(data []byte) (*certificate.Header, error) {
-	header, err := c.trust.VerifyCertificate(data)
+func (c *Client) verifyCertificate(data []byte) (*certificate.Certificate, error) {
+	verified, err := c.trust.VerifyCertificate(data)
 	if !errors.Is(err, trust.ErrLaterEpoch) {
-		return header, err
+		return verified, err
 	}
 	claim, decodeErr := certificate.Decode(data)
 	if decodeErr != nil {
@@ -48,18 +48,19 @@ func (c *Client) verifyCertificate(data []byte) (*certificate.Header, error) {
 }
 
 // verifyResponse decodes a ProofResponse into proof and returns its authenticated header, which is of
-// the newest known epoch. known is the header at the request's KnownHeight, or nil.
-func (c *Client) verifyResponse(body []byte, known *certificate.Header, proof *trie.Proof) (*certificate.Header, error) {
-	header, encodedProof, err := c.openResponse(body, known)
-	if err == nil {
-		err = cmp.Or(c.trust.CheckEpoch(header), proof.Verify(encodedProof, header.StateRoot))
+// the newest known epoch. known is the certificate at the request's KnownHeight, or nil.
+func (c *Client) verifyResponse(body []byte, known *certificate.Certificate, proof *trie.Proof) (*certificate.Header, error) {
+	verified, encodedProof, err := c.openResponse(body, known)
+	if err != nil {
+		return nil, rejectResponse(err)
 	}
-	return header, rejectResponse(err)
+	header := &verified.Header
+	return header, rejectResponse(cmp.Or(c.trust.CheckEpoch(header), proof.Verify(encodedProof, header.StateRoot)))
 }
 
-// openResponse returns the authenticated header of a ProofResponse, and its unverified proof. If the
+// openResponse returns the verified certificate of a ProofResponse, and its unverified proof. If the
 // header is known, its signers may have retired.
-func (c *Client) openResponse(body []byte, known *certificate.Header) (*certificate.Header, []byte, error) {
+func (c *Client) openResponse(body []byte, known *certificate.Certificate) (*certificate.Certificate, []byte, error) {
 	var response api.ProofResponse
 	if err := response.Decode(body); err != nil {
 		return nil, nil, err
@@ -67,8 +68,8 @@ func (c *Client) openResponse(body []byte, known *certificate.Header) (*certific
 	if len(response.Certificate) == 0 && known != nil {
 		return known, response.Proof, c.trust.CheckConflict()
 	}
-	header, err := c.verifyCertificate(response.Certificate)
-	return header, response.Proof, err
+	verified, err := c.verifyCertificate(response.Certificate)
+	return verified, response.Proof, err
 }
 
 // fetchOmittedCertificate starts to ask endpoint for its certificate at height, after its proof has failed under the

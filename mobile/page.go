@@ -135,7 +135,7 @@ func describeResult(result *proofjoin.Result) map[string]any {
 		nextCursor = &cursor
 	}
 	return map[string]any{
-		"height": result.Height, "root_time": result.RootTime, "cached": result.IsCached, "response_bytes": result.ResponseBytes,
+		"height": result.Height, "root_time": result.RootTime, "certificate": result.Certificate(), "cached": result.IsCached, "response_bytes": result.ResponseBytes,
 		"has_more": result.HasMore(), "truncated": result.Page().IsTruncated(), "next_cursor": nextCursor, "previous_cursor": result.PreviousCursor(),
 	}
 }

@@ -154,10 +154,11 @@ func (f *Feed) MarshalJSON() ([]byte, error) {
 	return json.Marshal(struct {
 		Height         uint64    `json:"height"`
 		RootTime       time.Time `json:"root_time"`
+		Certificate    string    `json:"certificate"`
 		ResponseBytes  int       `json:"response_bytes"`
 		ProofBytes     int       `json:"proof_bytes"`
 		NextCursor     *string   `json:"next_cursor"`
 		PreviousCursor string    `json:"previous_cursor"`
 		Posts          []Post    `json:"posts"`
-	}{f.Height, f.RootTime, f.ResponseBytes, f.ProofBytes, nextCursor, f.PreviousCursor(), f.Posts()})
+	}{f.Height, f.RootTime, f.Certificate(), f.ResponseBytes, f.ProofBytes, nextCursor, f.PreviousCursor(), f.Posts()})
 }

@@ -47,11 +47,11 @@ func TestFeedsOfTypedWrites(t *testing.T) {
 		return feed
 	}
 
-	const expected = `{"height":0,"root_time":0,"response_bytes":0,"proof_bytes":0,"next_cursor":null,"previous_cursor":0,"posts":[{"id":"p3","deleted":true},` +
+	const expected = `{"height":0,"root_time":0,"certificate":0,"response_bytes":0,"proof_bytes":0,"next_cursor":null,"previous_cursor":0,"posts":[{"id":"p3","deleted":true},` +
 		`{"id":"p2","owner":"u2","topic":"t","created_at":0,"text":"second","quote":"p1","like_count":1,"viewer_liked":true,"author":null,"moderation":null,` +
 		`"quoted":{"id":"p1","owner":"u1","topic":"t","created_at":0,"text":"first","like_count":1,"viewer_liked":false,` +
 		`"author":{"id":"u1","owner":"u1","name":"Ada","bio":""},"moderation":{"post":"p1","label":3,"reason":"spam"}}}]}`
-	variable := regexp.MustCompile(`("(?:height|root_time|\w+_bytes|previous_cursor|created_at)":)[^,]+`)
+	variable := regexp.MustCompile(`("(?:height|root_time|certificate|\w+_bytes|previous_cursor|created_at)":)[^,]+`)
 	for _, bypass := range []bool{false, true} {
 		text, err := json.Marshal(readFeed(social.FeedQuery{Liked: true, Viewer: "u1", BypassJoinIndex: bypass}))
 		if actual := variable.ReplaceAllString(string(text), "${1}0"); err != nil || actual != expected {

@@ -104,7 +104,7 @@ func isJSONObject(argument string) bool { return strings.HasPrefix(strings.TrimS
 
 func describeResult(result *proofjoin.Result, isExplained bool) map[string]any {
 	object := result.DecodeLazily()
-	object["height"], object["root_time"] = result.Height, result.RootTime
+	object["height"], object["root_time"], object["certificate"] = result.Height, result.RootTime, result.Certificate()
 	object["response_bytes"], object["proof_bytes"] = result.ResponseBytes, result.ProofBytes
 	for key, cursor := range map[string]string{"next_cursor": result.NextCursor(), "previous_cursor": result.PreviousCursor()} {
 		if object[key] = cursor; cursor == "" {

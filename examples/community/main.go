@@ -21,6 +21,7 @@ func main() {
 	shouldMigrate := flag.Bool("migrate", false, "change the schema after the screens; needs -key")
 	word := flag.String("search", "", "word to find with a search index that the change stream builds")
 	isWatching := flag.Bool("watch", false, "keep printing the viewer's notifications as they change")
+	shouldPrintCertificate := flag.Bool("certificate", false, "print only the certificate of the home screen, for proofjoin witness")
 	flag.Parse()
 	client, err := pj.Open(*clusterPath, pj.Options{})
 	if err != nil {
@@ -33,7 +34,9 @@ func main() {
 			err = writeSampleData(ctx, session, adminKey)
 		}
 	}
-	if err == nil {
+	if err == nil && *shouldPrintCertificate {
+		err = printCertificate(ctx, os.Stdout, session, *viewer)
+	} else if err == nil {
 		err = printScreens(ctx, os.Stdout, session, *viewer)
 	}
 	if err == nil && *shouldMigrate {

@@ -76,7 +76,7 @@ func TestDocumentsThroughTheCommands(t *testing.T) {
 	}
 
 	first := s.runJSON("feed $C --session s --topic go --viewer ada --limit 1 --json")
-	if keys := slices.Sorted(maps.Keys(first)); !slices.Equal(keys, []string{"height", "next_cursor", "posts", "previous_cursor", "proof_bytes", "response_bytes", "root_time"}) {
+	if keys := slices.Sorted(maps.Keys(first)); !slices.Equal(keys, []string{"certificate", "height", "next_cursor", "posts", "previous_cursor", "proof_bytes", "response_bytes", "root_time"}) {
 		t.Errorf("the feed has the keys %v", keys)
 	}
 	requireContains(t, fmt.Sprint(first["posts"]), "id:p2", "name:Ada", "moderation:<nil>", "like_count:1", "viewer_liked:true")

@@ -89,7 +89,7 @@ func TestRestartedAppShowsItsPageOfflineAndRefreshesItByADelta(t *testing.T) {
 			cluster.disconnect()
 			session := cluster.startApp(storage, proofjoin.Options{})
 			cached := readFeed(session.Cached(time.Hour))
-			if !cached.IsCached || fmt.Sprint(cached.Decode()) != fmt.Sprint(first.Decode()) || session.Height() != cached.Height {
+			if !cached.IsCached || cached.Certificate() != "" || fmt.Sprint(cached.Decode()) != fmt.Sprint(first.Decode()) || session.Height() != cached.Height {
 				t.Fatalf("the cached page has %+v in a session at height %d, expected the posts of the first and IsCached", cached.Info, session.Height())
 			}
 			cluster.intercept(nil)

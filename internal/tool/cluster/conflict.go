@@ -43,10 +43,10 @@ func (r *Remote) FindConflict(ctx context.Context, statuses []EndpointStatus) (*
 		return conflict, nil
 	}
 	for _, probe := range newestProbes {
-		if decoded, err := certificate.Decode(probe.certificate); err == nil && decoded.Header != *highest {
+		if decoded, err := certificate.Decode(probe.certificate); err == nil && decoded.Header != highest.Header {
 			matchingProbes = append(matchingProbes,
-				certificateProbe{endpoint: probe.endpoint, selector: api.RootSelector{Height: highest.Height}},
-				certificateProbe{endpoint: probe.endpoint, selector: api.RootSelector{MinTimestamp: highest.Timestamp + 1}})
+				certificateProbe{endpoint: probe.endpoint, selector: api.RootSelector{Height: highest.Header.Height}},
+				certificateProbe{endpoint: probe.endpoint, selector: api.RootSelector{MinTimestamp: highest.Header.Timestamp + 1}})
 		}
 	}
 	return r.runProbes(ctx, store, matchingProbes), nil

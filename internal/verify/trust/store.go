@@ -37,7 +37,7 @@ type Store struct {
 type epoch struct {
 	signers *certificate.SignerSet
 	history history
-	newest  atomic.Pointer[certificate.Header]
+	newest  atomic.Pointer[certificate.Certificate]
 }
 
 // NewStore returns a store that trusts signers.
@@ -50,12 +50,13 @@ func NewStore(clusterID certificate.ClusterID, signers *certificate.SignerSet) *
 // GetSigners returns the newest signer set.
 func (s *Store) GetSigners() *certificate.SignerSet { return s.current.Load().signers }
 
-// GetNewest returns the highest header that the newest signer set has certified, or nil.
-func (s *Store) GetNewest() *certificate.Header { return s.current.Load().newest.Load() }
+// GetNewest returns the highest certificate of the newest signer set, or nil.
+func (s *Store) GetNewest() *certificate.Certificate { return s.current.Load().newest.Load() }
 
-// VerifyCertificate returns the authenticated header of an encoded certificate of the newest signer
-// set. Concurrent calls share one pairing. Once two certificates of that set conflict, it fails with their *ConflictError.
-func (s *Store) VerifyCertificate(data []byte) (*certificate.Header, error) {
+// VerifyCertificate authenticates the header of an encoded certificate of the newest signer set, and returns a verified
+// certificate of that header. For a known header that is the earlier one, because the signature in data is then not checked.
+// Concurrent calls share one pairing. Once two certificates of that set conflict, it fails with their *ConflictError.
+func (s *Store) VerifyCertificate(data []byte) (*certificate.Certificate, error) {
 	decoded, err := certificate.Decode(data)
 	if err != nil {
 		return nil, err
@@ -66,11 +67,11 @@ func (s *Store) VerifyCertificate(data []byte) (*certificate.Header, error) {
 	}
 	history := &current.history
 	if cached := history.verified.find(&decoded.Header); cached != nil {
-		return &cached.Header, nil
+		return cached, nil
 	}
-	_, err, _ = s.verification.Do(string(data), func() (any, error) {
-		if history.verified.find(&decoded.Header) != nil {
-			return nil, nil
+	verified, err, _ := s.verification.Do(string(data), func() (any, error) {
+		if cached := history.verified.find(&decoded.Header); cached != nil {
+			return cached, nil
 		}
 		if err := history.verify(decoded); err != nil {
 			return nil, err
@@ -78,13 +79,13 @@ func (s *Store) VerifyCertificate(data []byte) (*certificate.Header, error) {
 		if err := cmp.Or(history.add(&history.verified, decoded), history.getConflict()); err != nil {
 			return nil, err
 		}
-		StoreIfNewer(&current.newest, &decoded.Header, func(header *certificate.Header) uint64 { return header.Height })
-		return nil, nil
+		StoreIfNewer(&current.newest, decoded, func(stored *certificate.Certificate) uint64 { return stored.Header.Height })
+		return decoded, nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &decoded.Header, nil
+	return verified.(*certificate.Certificate), nil
 }
 
 // CheckConflict returns the *ConflictError of the newest signer set, or nil.

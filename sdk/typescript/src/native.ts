@@ -43,6 +43,8 @@ export interface NativeQuery {
 export interface PageInfo {
   readonly height: number;
   readonly root_time: string;
+  /** The verified certificate in hexadecimal, for `proofjoin witness`. It is empty for a cached page. */
+  readonly certificate: string;
   /** The page is from storage, and is not proven fresh. */
   readonly cached: boolean;
   readonly response_bytes: number;

@@ -72,6 +72,12 @@ for (const [name, lower, higher, expectedReason] of [
   });
 }
 
+test("a known header keeps the certificate whose signature was checked", async () => {
+  const store = createStore();
+  for (const data of [first, encodeCertificate(10, 1000, { isForged: true })])
+    assert.equal((await store.verifyCertificate(data)).certificate, first.toString("hex"));
+});
+
 test("concurrent certificates are compared, and a later epoch ends their conflict", async () => {
   const store = createStore();
   await assert.rejects(Promise.all([first, encodeCertificate(10, 1001)].map((data) => store.verifyCertificate(data))), ConflictError);
@@ -114,7 +120,8 @@ test("a session that moves between two copies of a voter ends with evidence", as
 
   const session = clients[0].createSession();
   await readFeed(session, { topic: "go" });
-  const { height } = await readFeed(session, { topic: "go" });
+  const { height, certificate } = await readFeed(session, { topic: "go" });
+  assert.equal(decodeCertificate(certificate).header.height, height);
   endpoint = endpoints[1];
   // The client prefers its verified height, at which the copy omits its certificate, so it first sees only a wrong proof.
   const observer = clients[2].createSession();

@@ -18,7 +18,7 @@ public struct Query {
 /// How a page was proven.
 public struct PageInfo: Decodable, Sendable {
   private enum CodingKeys: String, CodingKey {
-    case height
+    case height, certificate
     case rootTime = "root_time"
     case isCached = "cached"
     case responseBytes = "response_bytes"
@@ -30,6 +30,8 @@ public struct PageInfo: Decodable, Sendable {
 
   public let height: UInt64
   public let rootTime: Date
+  /// The verified certificate in hexadecimal, for `proofjoin witness`. It is empty for a cached page.
+  public let certificate: String
   /// The page is from storage, and is not proven fresh.
   public let isCached: Bool
   public let responseBytes: Int

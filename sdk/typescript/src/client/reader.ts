@@ -27,6 +27,8 @@ export interface ProofInfo {
   readonly rootAgeMs: number;
   /** In hexadecimal. */
   readonly stateRoot: string;
+  /** The verified certificate of the header in hexadecimal, which `proofjoin witness` compares with the replicas' history. */
+  readonly certificate: string;
   readonly signerCount: number;
   readonly voterCount: number;
   readonly requestBytes: number;
@@ -384,6 +386,7 @@ export class QueryReader {
       height: header.height,
       rootTime: new Date(header.timestamp / 1000),
       stateRoot: bytesToHex(header.stateRoot),
+      certificate: header.certificate,
       signerCount: header.signerCount,
       voterCount: header.voterCount,
       ...transfer,

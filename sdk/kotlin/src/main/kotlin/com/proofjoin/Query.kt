@@ -37,6 +37,8 @@ data class PageInfo(
     /** Null if it is proven that no rows follow. */
     @SerialName("next_cursor") val nextCursor: String?,
     @SerialName("previous_cursor") val previousCursor: String,
+    /** The verified certificate in hexadecimal, for `proofjoin witness`. It is empty for a cached page. */
+    val certificate: String = "",
 )
 
 /** A verified answer. [rows] is a list, a single row, `null` or a count, as the query says. */
