@@ -114,6 +114,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The time of every command and SDK call](call-timing.md)
 - [Suspended time](suspended-time.md)
 - [Conflicting certificates](conflicting-certificates.md)
+- [The witness](witness.md)
 - [TypeScript rows are plain data](plain-rows.md)
 - [Fields that a join hides, in Go and in the commands](hidden-fields.md)
 - [An app's screens, and phones](app-screens.md)

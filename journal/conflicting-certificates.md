@@ -63,7 +63,7 @@ With the reads above back to back, the second command now fails, at height 9. Wi
 headers that are two or more heights apart, in the order of their timestamps, fit one history. Closing that needs a proof that the older header is an ancestor,
 from a Merkle accumulator of all headers in the state. It would add about log2(distance) hashes to each response under a new root, and change the execution rules. I did not build it.
 Asking each new endpoint for the session's last height would be cheaper, but works only for the seconds that a replica retains it, and a dishonest one refuses.
-`status` does ask so, and also for the first root after the highest one's time, which exposes a copy that began later.
+`status` does ask so, and also for the first root after the highest one's time, which exposes a copy that began later. [The witness](witness.md) came later, and compares distant heights outside the read path.
 
 ## Independent test
 

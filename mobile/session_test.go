@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/verify/trust"
 	"github.com/proofjoin/proofjoin/mobile"
 	"github.com/proofjoin/proofjoin/proofjointest"
 )
@@ -74,6 +75,19 @@ func (f *fixture) readNotes() []json.RawMessage {
 	var page struct{ Page []json.RawMessage }
 	must(0, json.Unmarshal([]byte(f.requireValue("query", notesQuery)), &page))
 	return page.Page
+}
+
+func TestPageHasItsCertificate(t *testing.T) {
+	var page struct {
+		Info struct {
+			Height      uint64
+			Certificate string
+		}
+	}
+	must(0, json.Unmarshal([]byte(startFixture(t).requireValue("query", notesQuery)), &page))
+	if decoded, err := trust.DecodeCertificate(page.Info.Certificate); err != nil || decoded.Header.Height != page.Info.Height {
+		t.Errorf("the info is %+v and the error %v, expected a certificate of its height", page.Info, err)
+	}
 }
 
 func TestRowIsWrittenBackExactly(t *testing.T) {

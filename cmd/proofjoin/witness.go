@@ -109,8 +109,8 @@ func (f *witnessFlags) checkFlags() error {
 	if f.interval <= 0 {
 		return fmt.Errorf("--interval is %v, expected more than 0", f.interval)
 	}
-	if filepath.Clean(f.statePath) == filepath.Clean(f.evidencePath) {
-		return fmt.Errorf("--state and --evidence are both %q, expected two files", f.statePath)
+	if f.evidencePath == "" || filepath.Clean(f.statePath) == filepath.Clean(f.evidencePath) {
+		return fmt.Errorf("--evidence is %q, expected the path of a file other than --state", f.evidencePath)
 	}
 	if _, err := os.Lstat(f.evidencePath); err == nil {
 		return fmt.Errorf("--evidence %s already exists; check it with verify-conflict, and then move it away", f.evidencePath)

@@ -62,5 +62,8 @@ func sendRequest(client *http.Client, request *http.Request) (io.ReadCloser, err
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(response.Body, api.MaxMessageBytes)) // A part is better than nothing.
+	if refusal := new(api.Refusal); refusal.Decode(text) == nil {
+		return nil, fmt.Errorf("%s %w", request.URL, refusal)
+	}
 	return nil, fmt.Errorf("%s answered with status %d: %q", request.URL, response.StatusCode, strings.TrimSpace(string(text)))
 }

@@ -68,7 +68,12 @@ export class TrustStore {
     await history.waitForComparisons();
     // The signers may have retired during the signature checks.
     this.checkEpoch(certificate.header);
-    const header = { ...certificate.header, certificate: key, signerCount: certificate.positions.length, voterCount: signers.voters.length };
+    const header = {
+      ...certificate.header,
+      certificate: key,
+      signerCount: certificate.positions.length,
+      voterCount: signers.voters.length,
+    };
     this.headers.set(height, header);
     if (this.headers.size > HEADER_CACHE_SIZE) this.headers.delete(this.headers.keys().next().value as number);
     if (height > (this.newest?.height ?? 0)) this.newest = header;
