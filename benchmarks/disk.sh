@@ -24,15 +24,18 @@ SECONDS=0
 replica_id=$!
 
 print_intervals() {
-  while sleep "$INTERVAL" && curl -s "http://127.0.0.1:$((BASE_PORT + 2))/metrics"; do
+  while sleep "$INTERVAL" && kill -0 "$replica_id" 2>/dev/null && curl -s "http://127.0.0.1:$((BASE_PORT + 2))/metrics"; do
+    echo "log_bytes $(du -sB1 "$directory/replica-0/data/log" | cut -f1)"
     echo "end $SECONDS $(date +%s.%N)"
   done | awk -W interactive -v counters_path="$directory/counters.jsonl" '
     function delta(name) { return current[name] - previous[name] }
     { sub(/^proofjoin_/, ""); current[$1] = $2 }
     $1 == "end" {
-      printf "{\"time\":%s,\"writes\":%.0f,\"reads\":%.0f,\"written_bytes\":%.0f,\"disk_bytes\":%.0f,\"resident_bytes\":%.0f}\n",
+      printf "{\"time\":%s,\"writes\":%.0f,\"reads\":%.0f,\"written_bytes\":%.0f,\"disk_bytes\":%.0f,\"resident_bytes\":%.0f," \
+        "\"index_bytes\":%.0f,\"log_bytes\":%.0f,\"cpu_seconds\":%.2f}\n",
         $3, current["writes_executed_total"], current["store_reads_total"], current["store_written_bytes_total"],
-        current["store_disk_bytes"], current["process_resident_memory_bytes"] >counters_path
+        current["store_disk_bytes"], current["process_resident_memory_bytes"],
+        current["store_inner_bytes"], current["log_bytes"], current["process_cpu_seconds_total"] >counters_path
       fflush(counters_path)
       if ((writes = delta("writes_executed_total")) > 0) {
         printf "%4d s: %5d writes/s, %.1f cores, %.2f reads and %.1f KB written a write, %.1f GB on disk, %d MB resident\n",

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""Draw SVG plots from the JSON that `proofjoin bench --json` and `proofjoin bench merge --json` print.
+"""Draw SVG plots from the JSON that `proofjoin bench --json` and `proofjoin bench merge --json` print, or from the CSV of intervals.py.
 
 Requires matplotlib. Equal inputs give byte-identical output under one matplotlib version.
 """
 
 import argparse
+import csv
 import json
 import math
 from pathlib import Path
@@ -118,6 +119,39 @@ def draw_timeline(arguments):
     return figure
 
 
+def draw_intervals(arguments: argparse.Namespace) -> Figure:
+    """Plot the rates, latency, disk and memory of one replica for each interval of a long run."""
+    with arguments.intervals.open(newline="", encoding="utf-8-sig") as file:
+        rows = [{key: float(value) for key, value in row.items()} for row in csv.DictReader(file)]
+    for row in rows:
+        row["state_bytes_per_document"] = row["state_mb"] / row["million_documents"]
+    minutes = [row["second"] / 60 for row in rows]
+    panels = {
+        "calls/s": {"writes_per_second": "writes", "feeds_per_second": "feeds"},
+        "p99 of the median second (ms)": {"write_p99_ms": "writes", "read_p99_ms": "feeds"},
+        "disk (MB)": {"state_mb": "state", "log_mb": "log"},
+        "state on disk (B a document)": {"state_bytes_per_document": None},
+        "memory (MiB)": {"resident_mib": "resident", "index_mib": "index with deltas"},
+        "disk use for each write": {"kb_written_per_write": "KB written", "reads_per_write": "reads, feeds included"},
+        "CPU µs a write, feeds included": {"cpu_us_per_write": None},
+        "million documents": {"million_documents": None},
+    }
+    figure = Figure(figsize=(9, 9), layout="constrained")
+    grid = figure.subplots(4, 2, sharex=True)
+    for axes, (axis_label, labels) in zip(grid.flat, panels.items()):
+        for (key, label), color in zip(labels.items(), (WRITE_COLOR, READ_COLOR)):
+            axes.plot(minutes, [row[key] for row in rows], label=label, color=color, linewidth=1.3)
+        is_latency = "write_p99_ms" in labels
+        style_axes(axes, axis_label, "log" if is_latency else "linear")
+        axes.set_ylim(1 if is_latency else 0, 1.15 * axes.get_ylim()[1])
+        if len(labels) > 1:
+            axes.legend(frameon=False, fontsize=8)
+    for axes in grid[-1]:
+        axes.set_xlabel("minutes")
+    figure.suptitle(arguments.title or arguments.intervals.stem)
+    return figure
+
+
 def main():
     common = argparse.ArgumentParser(add_help=False)
     common.add_argument("--output", required=True, help="file to write; its extension selects the format")
@@ -131,6 +165,9 @@ def main():
     timeline.add_argument("summary", type=load_summary)
     timeline.add_argument("--event", action="append", default=[], type=parse_event, metavar="SECOND:LABEL")
     timeline.set_defaults(draw=draw_timeline)
+    intervals = commands.add_parser("intervals", parents=[common], help=draw_intervals.__doc__)
+    intervals.add_argument("intervals", type=Path)
+    intervals.set_defaults(draw=draw_intervals)
     arguments = parser.parse_args()
 
     matplotlib.rcParams.update({"font.size": 9, "svg.fonttype": "none", "svg.hashsalt": "proofjoin", "text.parse_math": False})
