@@ -14,7 +14,6 @@ import (
 
 // Only a reset keeps the kernel from sending the rest of the socket's buffer.
 func TestAbandonedAttemptResetsItsConnection(t *testing.T) {
-	t.Parallel()
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

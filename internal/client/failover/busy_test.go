@@ -23,6 +23,7 @@ func declineIfAllowed(replicas *fleet, answerCount *int) behavior {
 }
 
 func TestBusyReplicaLosesItsCallsAndIsUsedAgain(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const replicaCount, callCount = 8, 8000
 		replicas, pool := newFleet(t, replicaCount, replicaCount)
@@ -42,6 +43,7 @@ func TestBusyReplicaLosesItsCallsAndIsUsedAgain(t *testing.T) {
 }
 
 func TestBusyReplicaAnswersNoCallOfAnInfrequentClient(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 4, 4)
 		answerCount := 0
@@ -59,6 +61,7 @@ func TestBusyReplicaAnswersNoCallOfAnInfrequentClient(t *testing.T) {
 }
 
 func TestClusterOfBusyReplicasAnswersEveryCall(t *testing.T) {
+	t.Parallel()
 	for _, replicaCount := range []int{1, 4, 60} {
 		synctest.Test(t, func(t *testing.T) {
 			const callCount = 20_000

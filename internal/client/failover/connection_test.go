@@ -32,6 +32,7 @@ func (p *partlyDroppedTransport) RoundTrip(request *http.Request) (*http.Respons
 func (p *partlyDroppedTransport) CloseIdleConnections() { p.droppedCount.Store(0) }
 
 func TestDroppedConnectionsAreClosedBesideALiveOne(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		transport := &partlyDroppedTransport{}
 		transport.droppedCount.Store(300)
@@ -107,6 +108,7 @@ func newHTTP2Pool(t *testing.T, endpointCount int, firstLatency, laterLatency ti
 
 // The first connection of each endpoint is silent, as if a NAT had dropped it.
 func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, scenario := range []struct{ endpointCount, callCount int }{{1, 1}, {1, 100}, {4, 300}} {
 		synctest.Test(t, func(t *testing.T) {
 			pool := newHTTP2Pool(t, scenario.endpointCount, time.Hour, honestLatency)
@@ -118,6 +120,7 @@ func TestSilentHTTP2ConnectionIsReplaced(t *testing.T) {
 }
 
 func TestSlowResponseArrivesOnAReplacedHTTP2Connection(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		if err := call(t.Context(), newHTTP2Pool(t, 1, 9*time.Second, time.Hour), ""); err != nil {
 			t.Errorf("error is %v, expected the response to the first attempt", err)
@@ -155,7 +158,6 @@ func (c *droppableConnection) Write(data []byte) (int, error) {
 
 // This test uses real time, because a wait for net/http's write mutex stops the clock of synctest.
 func TestHTTP2ConnectionWithAFullSendBufferIsReplaced(t *testing.T) {
-	t.Parallel()
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "valid") }))
 	server.EnableHTTP2 = true
 	server.StartTLS()

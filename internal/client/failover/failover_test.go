@@ -170,6 +170,7 @@ func offerLoad(ctx context.Context, pool *classPool, callCount int) (failureCoun
 }
 
 func TestFaultyReplicaIsHiddenAvoidedAndUsedAgain(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]behavior{
 		"dead":           answerAfter(0, "", errors.New("connection refused")),
 		"paused":         answerAfter(time.Hour, "", nil),
@@ -201,6 +202,7 @@ func TestFaultyReplicaIsHiddenAvoidedAndUsedAgain(t *testing.T) {
 }
 
 func TestMinorityOfSixtyIsHidden(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]behavior{"paused": answerAfter(time.Hour, "", nil), "lagging": refuse(api.Lagging)} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -218,6 +220,7 @@ func TestMinorityOfSixtyIsHidden(t *testing.T) {
 }
 
 func TestOnlyActiveEndpointsAreUsedWhileTheyWork(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 1000, 4)
 		if offerLoad(t.Context(), pool, 1000); len(replicas.requestCounts) != 4 || replicas.total != 1000 {
@@ -227,6 +230,7 @@ func TestOnlyActiveEndpointsAreUsedWhileTheyWork(t *testing.T) {
 }
 
 func TestOverloadIsNotAmplified(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]struct {
 		replicaCount int
 		fault        behavior
@@ -253,6 +257,7 @@ func TestOverloadIsNotAmplified(t *testing.T) {
 }
 
 func TestRefusalIsFinalOnceAMajorityAgrees(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 4, 4)
 		replicas.setFault(4, refuse(api.TooLarge))
@@ -269,6 +274,7 @@ func TestRefusalIsFinalOnceAMajorityAgrees(t *testing.T) {
 }
 
 func TestRefusalBehindLoadBalancersIsFinalAfterEightRoutes(t *testing.T) {
+	t.Parallel()
 	for endpointCount := 1; endpointCount <= 2; endpointCount++ {
 		synctest.Test(t, func(t *testing.T) {
 			balancers, pool := newFleet(t, endpointCount, endpointCount)
@@ -286,6 +292,7 @@ func TestRefusalBehindLoadBalancersIsFinalAfterEightRoutes(t *testing.T) {
 }
 
 func TestRefusalIsFinalWithoutTheEndpointsThatLeft(t *testing.T) {
+	t.Parallel()
 	for refuserCount, expected := range []failover.Kind{failover.Unreachable, failover.Unreachable, failover.Unreachable, failover.Refused} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newFleet(t, 4, 4)
@@ -305,6 +312,7 @@ func TestRefusalIsFinalWithoutTheEndpointsThatLeft(t *testing.T) {
 }
 
 func TestPreferredEndpointOutweighsTheRefusalsOfOthers(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 4, 4)
 		offerLoad(t.Context(), pool, 100)
@@ -364,6 +372,7 @@ func (endlessTransport) RoundTrip(*http.Request) (*http.Response, error) {
 }
 
 func TestEndlessResponseIsCutOff(t *testing.T) {
+	t.Parallel()
 	pool, err := newPool(t.Context(), failover.Config{MaxInFlight: maxInFlight, Endpoints: []string{"http://r0"}, Transport: endlessTransport{}, MaxAttempts: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -374,6 +383,7 @@ func TestEndlessResponseIsCutOff(t *testing.T) {
 }
 
 func TestSilentEndpointIsAvoidedByCallsWithAShortTimeout(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newConfiguredFleet(t, 2, failover.Config{ActiveCount: 1, MaxAttempts: 1})
 		if err := call(t.Context(), pool, ""); err != nil {
@@ -398,7 +408,6 @@ func TestSilentEndpointIsAvoidedByCallsWithAShortTimeout(t *testing.T) {
 }
 
 func TestInvalidResponseSparesOtherAttemptsOfAnHTTP2Connection(t *testing.T) {
-	t.Parallel()
 	var requestCount atomic.Int32
 	received, released := make(chan struct{}), make(chan struct{})
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
@@ -429,6 +438,7 @@ func TestInvalidResponseSparesOtherAttemptsOfAnHTTP2Connection(t *testing.T) {
 }
 
 func TestRepeatedlyOutdatedCallChangesItsRoute(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 1, 1)
 		replicas.setFault(1, func(request *http.Request) (string, error) {
@@ -451,6 +461,7 @@ func TestRepeatedlyOutdatedCallChangesItsRoute(t *testing.T) {
 }
 
 func TestCallLeavesStoppedEndpointsWhileAllAreAvoidedForInvalidResponses(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 4, 4)
 		replicas.setFault(4, answerAfter(honestLatency, "portal", nil))

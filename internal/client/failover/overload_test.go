@@ -52,6 +52,10 @@ func (f *limitedFleet) answer(request *http.Request) (string, error) {
 }
 
 func TestGoodputHoldsAtThreeTimesCapacityAndLatencyRecovers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("thousands of queued calls take too long for short mode")
+	}
+	t.Parallel()
 	for name, maxDelay := range map[string]time.Duration{"replicas queue": time.Hour, "replicas shed": 100 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,6 +98,7 @@ func TestGoodputHoldsAtThreeTimesCapacityAndLatencyRecovers(t *testing.T) {
 }
 
 func TestFullQueueFailsItsOldestCall(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const queueLength = 16_384
 		replicas, pool := newFleet(t, 1, 1)
@@ -125,6 +130,7 @@ func TestFullQueueFailsItsOldestCall(t *testing.T) {
 }
 
 func TestSaturatedClientLeavesActiveEndpointsThatAllHang(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 60, 4)
 		offerLoad(t.Context(), pool, 100)
@@ -139,6 +145,7 @@ func TestSaturatedClientLeavesActiveEndpointsThatAllHang(t *testing.T) {
 
 // Either overload refuses far more writes than the budget holds.
 func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newWriteFleet(t, 2)
 		for range 2 {
@@ -157,6 +164,7 @@ func TestWritesOutlastABriefOverloadAndDoNotAmplifyALongOne(t *testing.T) {
 
 // A caller that learns of an overload only at its timeout cannot shed its own load.
 func TestWriteFailsAtOnceInALastingOverload(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newWriteFleet(t, 2)
 		replicas.setFault(2, refuse(api.Overloaded))
@@ -181,6 +189,7 @@ func TestWriteFailsAtOnceInALastingOverload(t *testing.T) {
 
 // The budget of a client with few calls would pay for retries until their timeouts.
 func TestNoSmallWriteWaitsInALastingOverload(t *testing.T) {
+	t.Parallel()
 	for _, endpointCount := range []int{1, 4, 24} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newWriteFleet(t, endpointCount)
@@ -203,6 +212,7 @@ func TestNoSmallWriteWaitsInALastingOverload(t *testing.T) {
 
 // The first receipt after the outage takes 1.5 s, and the calls have emptied the budget.
 func TestOldestWritesOutlastAnOutage(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const outage, receiptTime = 6 * time.Second, 1500 * time.Millisecond
 		replicas, pool := newWriteFleet(t, 4)
@@ -216,6 +226,7 @@ func TestOldestWritesOutlastAnOutage(t *testing.T) {
 
 // The backlog of an outage is six times the limit of attempts, and new calls take 70% of the capacity.
 func TestBriefStallDelaysNoReadByMuchMoreThanItsLength(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip, stall = 4 * time.Millisecond, 40 * time.Millisecond
 		replicas, pool := newFleet(t, 1, 1)
@@ -237,6 +248,7 @@ func TestBriefStallDelaysNoReadByMuchMoreThanItsLength(t *testing.T) {
 }
 
 func TestQueuedWritesAreSentOldestFirst(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 500 * time.Millisecond
 		replicas, pool := newWriteFleet(t, 1)
@@ -258,6 +270,7 @@ func TestQueuedWritesAreSentOldestFirst(t *testing.T) {
 
 // Each hedge costs a replica the signature checks of its writes, which takes capacity from the backlog.
 func TestWritesAreNotHedgedWhileOthersQueueAndAReplicaMayHoldThem(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newWriteFleet(t, 1)
 		// This latency sets the hedge delay to 1 s.
@@ -316,6 +329,7 @@ func countFailuresOfWorkers(t *testing.T, workerCount int, stall time.Duration) 
 
 // In order of arrival, each call takes 250 or 500 ms. The stall makes the queue as old as that of an overload.
 func TestQueueStarvesNoWorker(t *testing.T) {
+	t.Parallel()
 	for _, workerCount := range []int{5 * maxInFlight, 10 * maxInFlight} {
 		for _, stall := range []time.Duration{0, time.Second} {
 			if failureCount := countFailuresOfWorkers(t, workerCount, stall); failureCount > 0 {
@@ -327,6 +341,7 @@ func TestQueueStarvesNoWorker(t *testing.T) {
 
 // In order of arrival, each call would take 1 s.
 func TestKnownIssueLongQueueStarvesReads(t *testing.T) {
+	t.Parallel()
 	if countFailuresOfWorkers(t, 20*maxInFlight, 0) == 0 {
 		t.Error("no call failed, expected the known issue")
 	}
@@ -334,6 +349,7 @@ func TestKnownIssueLongQueueStarvesReads(t *testing.T) {
 
 // An overload is lasting only if its refusals continue for 3 s. Each phase lasts until its end, and then the replicas are healthy.
 func TestBriefOverloadsFailNoWrite(t *testing.T) {
+	t.Parallel()
 	type phase struct {
 		endMS int
 		fault behavior

@@ -11,6 +11,7 @@ import (
 )
 
 func TestBusyClientFailsNoCallWhileTheMinorityCatchesUp(t *testing.T) {
+	t.Parallel()
 	for name, catchUp := range map[string]behavior{
 		"lagging":          refuse(api.Lagging),
 		"slightly lagging": refuseAsLaggingAfter(500 * time.Millisecond),
@@ -30,11 +31,13 @@ func TestBusyClientFailsNoCallWhileTheMinorityCatchesUp(t *testing.T) {
 
 // Each replica has capacity for 25 of the 1,000 reads a second.
 func TestKnownIssueBareQuorumWithoutTheCapacityFailsReads(t *testing.T) {
+	t.Parallel()
 	checkReadsFailWithSilentEndpoints(t, 29, 40*time.Millisecond)
 }
 
 // The reads take 90% of the capacity of all 60 replicas. See journal/bugs/power-loss-of-ten-voters.md.
 func TestKnownIssuePowerLossNearTheCapacityFailsReads(t *testing.T) {
+	t.Parallel()
 	checkReadsFailWithSilentEndpoints(t, 10, 54*time.Millisecond)
 }
 
@@ -58,6 +61,7 @@ func checkReadsFailWithSilentEndpoints(t *testing.T, lostCount int, serviceTime 
 
 // A backoff after each slow refusal would leave time for about 8 of the 60 endpoints, and fail one call in 300.
 func TestFirstCallOutlastsSlowLaggingEndpoints(t *testing.T) {
+	t.Parallel()
 	const clientCount = 10_000
 	for _, refusalLatency := range []time.Duration{time.Second, 3 * time.Second} {
 		failureCount := 0

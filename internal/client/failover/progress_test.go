@@ -95,6 +95,7 @@ func runOnLink(t *testing.T, link *slowLink, test func(t *testing.T, call func(r
 }
 
 func TestTransferOnASlowLinkIsNotHedged(t *testing.T) {
+	t.Parallel()
 	for _, sizes := range [][2]int{{100, 1 << 20}, {1 << 20, 100}} {
 		link := &slowLink{responseBytes: sizes[1]}
 		runOnLink(t, link, func(t *testing.T, call func(int) time.Duration) {
@@ -106,6 +107,7 @@ func TestTransferOnASlowLinkIsNotHedged(t *testing.T) {
 }
 
 func TestTricklingReplicaCostsOneCallHalfOfItsTime(t *testing.T) {
+	t.Parallel()
 	runOnLink(t, &slowLink{responseBytes: 1000, isFirstHostSlow: true}, func(t *testing.T, call func(int) time.Duration) {
 		limit := callTimeout/2 + time.Second
 		for index := range 20 {
@@ -119,6 +121,7 @@ func TestTricklingReplicaCostsOneCallHalfOfItsTime(t *testing.T) {
 }
 
 func TestHedgeThatPrecedesTheFirstByteDoesNotShareTheLink(t *testing.T) {
+	t.Parallel()
 	link := &slowLink{responseBytes: 1, roundTrip: 100*time.Millisecond - 2*chunkTime}
 	runOnLink(t, link, func(t *testing.T, call func(int) time.Duration) {
 		call(100) // It sets the hedge delay to 300 ms.
@@ -132,6 +135,7 @@ func TestHedgeThatPrecedesTheFirstByteDoesNotShareTheLink(t *testing.T) {
 }
 
 func TestSlowUploadIsNotHedgedBetweenTwoReadsOfItsBody(t *testing.T) {
+	t.Parallel()
 	// net/http reads 32 KiB at a time, so this is 32 KiB/s.
 	link := &slowLink{responseBytes: 100, uploadPause: time.Second}
 	runOnLink(t, link, func(t *testing.T, call func(int) time.Duration) {

@@ -31,6 +31,7 @@ func newRandomFault(seed uint64) behavior {
 
 // Each call ends within its timeout, and afterwards the endpoint has exactly its slots again.
 func TestRandomFaultsDelayNoCallAndLeakNoSlot(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -64,6 +65,7 @@ func TestRandomFaultsDelayNoCallAndLeakNoSlot(t *testing.T) {
 
 // The verifier of a probe, which has no slot, cancels the call and asks for a retry.
 func TestCanceledRetryOfAProbeFreesNoSlot(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newConfiguredFleet(t, 1, failover.Config{})
 		replicas.setFault(1, answerAfter(time.Hour, "", nil))

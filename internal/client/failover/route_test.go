@@ -46,6 +46,7 @@ func offerBurst(ctx context.Context, pool *classPool, callCount, requestBytes in
 }
 
 func TestCallsLeaveASilentRouteThatHoldsEverySlot(t *testing.T) {
+	t.Parallel()
 	for name, config := range map[string]struct {
 		failover.Config
 		class failover.Class
@@ -78,6 +79,7 @@ func TestCallsLeaveASilentRouteThatHoldsEverySlot(t *testing.T) {
 
 // The first hedges take the last free slots, which are too few for the load, so the other hedges stay queued.
 func TestCallsLeaveASilentRouteThatHoldsMostSlots(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const latency = 18 * time.Millisecond
 		replicas, pool := newFleet(t, 1, 1)
@@ -91,6 +93,7 @@ func TestCallsLeaveASilentRouteThatHoldsMostSlots(t *testing.T) {
 }
 
 func TestSlowAttemptsThatHoldEverySlotSucceed(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]struct {
 		latency, expectedTime time.Duration
 		requestBytes          int
@@ -117,6 +120,7 @@ func TestSlowAttemptsThatHoldEverySlotSucceed(t *testing.T) {
 }
 
 func TestLargeRequestsLeaveASilentRouteThatHoldsEverySlot(t *testing.T) {
+	t.Parallel()
 	for _, class := range []failover.Class{failover.Read, failover.Write} {
 		for _, requestBytes := range []int{90_000, 110_000, 1 << 20} {
 			synctest.Test(t, func(t *testing.T) {
@@ -131,6 +135,7 @@ func TestLargeRequestsLeaveASilentRouteThatHoldsEverySlot(t *testing.T) {
 }
 
 func TestSlowAttemptsAreNotReplaced(t *testing.T) {
+	t.Parallel()
 	for latency, callCount := range map[time.Duration]int{3 * time.Second: 100, 9 * time.Second: maxInFlight} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newFleet(t, 1, 1)
@@ -153,6 +158,7 @@ func TestSlowAttemptsAreNotReplaced(t *testing.T) {
 
 // Without hedges, the three rounds take 9 s.
 func TestHedgesOfSlowAttemptsDelayNoQueuedCall(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		replicas, pool := newFleet(t, 1, 1)
 		replicas.setFault(1, answerAfter(3*time.Second, "valid", nil))
@@ -174,6 +180,7 @@ func TestHedgesOfSlowAttemptsDelayNoQueuedCall(t *testing.T) {
 
 // Both faults failed calls when hedges merely queued behind first attempts. See journal/bugs/go-hedges-delay-queued-calls.md.
 func TestSaturatedWorkersLeaveASilentEndpoint(t *testing.T) {
+	t.Parallel()
 	for class, latency := range map[failover.Class]time.Duration{failover.Read: 50 * time.Millisecond, failover.Write: 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newClassFleet(t, 4, class, failover.Config{ActiveCount: 4})
@@ -203,6 +210,7 @@ func TestSaturatedWorkersLeaveASilentEndpoint(t *testing.T) {
 
 // Requests that start during the outage are never answered.
 func TestCallsSucceedAfterAnOutageThatLosesEveryAttempt(t *testing.T) {
+	t.Parallel()
 	// The hedges of the smaller burst hold half of the slots.
 	for _, callCount := range []int{maxInFlight / 2, 100} {
 		synctest.Test(t, func(t *testing.T) {
@@ -222,6 +230,7 @@ func TestCallsSucceedAfterAnOutageThatLosesEveryAttempt(t *testing.T) {
 }
 
 func TestProbesAreLimited(t *testing.T) {
+	t.Parallel()
 	// Probes start after 2 s of the calls' 10, at four a second.
 	const maxProbeCount = 32
 	for _, callCount := range []int{1000, 22} {
@@ -238,6 +247,7 @@ func TestProbesAreLimited(t *testing.T) {
 
 // The 22 calls hold every slot with their hedges.
 func TestCallsSucceedAfterAnOutageThatLosesManyProbes(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []time.Duration{4 * time.Second, 8500 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			replicas, pool := newFleet(t, 1, 1)

@@ -14,6 +14,7 @@ import (
 
 // If almost half of many endpoints are silent, over 0.1% of the calls begin with nine of those.
 func TestCallOutlastsElevenSilentEndpoints(t *testing.T) {
+	t.Parallel()
 	// Three times the latency is the first hedge delay, from its minimum of 30 ms to its maximum of 2 s.
 	for _, latency := range []time.Duration{honestLatency, 100 * time.Millisecond, 200 * time.Millisecond, 250 * time.Millisecond, 400 * time.Millisecond, 600 * time.Millisecond, time.Second} {
 		synctest.Test(t, func(t *testing.T) {
@@ -38,6 +39,7 @@ func TestCallOutlastsElevenSilentEndpoints(t *testing.T) {
 }
 
 func TestHedgesToSilentEndpointsAreBounded(t *testing.T) {
+	t.Parallel()
 	silent := answerAfter(time.Hour, "", nil)
 	for name, scenario := range map[string]struct {
 		replicaCount, bodyBytes, maxAttempts int

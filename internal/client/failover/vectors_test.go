@@ -219,6 +219,7 @@ func (v *vector) encode() string {
 }
 
 func TestTransportVectors(t *testing.T) {
+	t.Parallel()
 	paths, err := filepath.Glob("../../../tests/conformance/transport/*.json")
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("found %d vectors with error %v, expected some", len(paths), err)

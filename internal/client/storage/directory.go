@@ -6,10 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 
 	"github.com/gofrs/flock"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 )
 
 // lockName is no valid name of a record.
@@ -29,7 +30,7 @@ func OpenDirectory(path string) (*Directory, error) {
 	_, statErr := os.Stat(path)
 	err := os.MkdirAll(path, 0o700)
 	if err == nil && statErr != nil {
-		err = syncDirectory(filepath.Dir(filepath.Clean(path)))
+		err = configfile.SyncDirectory(filepath.Dir(filepath.Clean(path)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrFailed, err)
@@ -99,16 +100,5 @@ func replaceFile(path string, data []byte) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	if runtime.GOOS == "windows" { // It cannot sync a directory.
-		return nil
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return configfile.SyncDirectory(filepath.Dir(path))
 }

@@ -87,6 +87,7 @@ func TestSlowMinorityDelaysNoOtherReplica(t *testing.T) {
 
 // The grid neighbors of replica 5 are 1, 4, 6, 7 and 9.
 func TestReplicaWithOnlySlowNeighborsKeepsAnExtraLink(t *testing.T) {
+	t.Parallel()
 	r := newReplication(t, 12, 1)
 	r.ColdDelay = 0
 	isFast := func(id uint32) bool { return !slices.Contains([]uint32{1, 4, 6, 7, 9}, id) }
@@ -170,6 +171,7 @@ func TestUniformDelayKeepsTheTree(t *testing.T) {
 // On machines that lack CPU time, links keep changing between slow and fast. The statuses and the handshakes
 // that follow must not add more load than the monitoring of all links does.
 func TestChangingLinksCauseBoundedTraffic(t *testing.T) {
+	t.Parallel()
 	const count, duration = 256, 8 * time.Second
 	r := newReplication(t, count, 1)
 	r.ColdDelay = 0

@@ -11,6 +11,7 @@ import (
 
 // A forwarded write that is lost waits for its client's hedge. These seeds lost writes in a routing loop.
 func TestFlappingLinksLoseNoWritesOfOtherReplicas(t *testing.T) {
+	t.Parallel()
 	const replicaCount, writeCount = 12, 200
 	for _, seed := range []uint64{21, 149} {
 		r := newReplication(t, replicaCount, seed)

@@ -19,6 +19,7 @@ func setNonVoters(network *relaytest.Network, nonVoters ...uint32) {
 }
 
 func TestNonVoterCannotSendAsAnotherReplica(t *testing.T) {
+	t.Parallel()
 	const voter, nonVoter, sender = 0, 4, 5
 	for _, test := range []struct{ receiver, statedSender uint32 }{{voter, 1}, {nonVoter, 1}, {voter, nonVoter}} {
 		network := relaytest.New(t, 6, 1)
@@ -43,6 +44,7 @@ func TestNonVoterCannotSendAsAnotherReplica(t *testing.T) {
 
 // The non-voters stay connected to all others, and relay no message.
 func TestAllMembersAreReachedThroughVotersAlone(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct{ count, voterCount int }{{7, 4}, {16, 4}, {30, 15}, {60, 6}, {60, 55}, {170, 100}} {
 		for seed := range uint64(3) {
 			r := newReplication(t, size.count, seed)
@@ -69,6 +71,7 @@ func TestAllMembersAreReachedThroughVotersAlone(t *testing.T) {
 
 // Only the leader and the promoted replicas know of the promotions, so the other voters drop what those relay.
 func TestVotersThatMissedAPromotionAreReached(t *testing.T) {
+	t.Parallel()
 	for _, size := range []struct{ count, voterCount int }{{9, 3}, {16, 4}, {30, 15}, {60, 6}} {
 		for seed := range uint64(3) {
 			network := relaytest.New(t, size.count, seed)
@@ -108,6 +111,7 @@ func listIndexes(first, count int) []uint32 {
 }
 
 func TestNonVotersAreReachedAfterTheirLinksFail(t *testing.T) {
+	t.Parallel()
 	const voterCount, nonVoterCount, leader, otherVoter = 4, 56, 1, 2
 	for name, isCut := range map[string]func(voter uint32) bool{
 		"to all followers":    func(voter uint32) bool { return voter != leader },
@@ -130,6 +134,7 @@ func TestNonVotersAreReachedAfterTheirLinksFail(t *testing.T) {
 
 // The voters have the first indexes, as after `cluster init`.
 func TestNonVotersShareTheBlocks(t *testing.T) {
+	t.Parallel()
 	const blockBytes, leader, maxNonVoterCopyCount = 20_000, 1, 12
 	for _, size := range []struct{ voterCount, nonVoterCount int }{{4, 4}, {4, 12}, {4, 56}, {12, 48}, {56, 4}, {60, 60}, {4, 196}, {60, 940}, {4, 996}} {
 		t.Run(fmt.Sprint(size.voterCount, "+", size.nonVoterCount), func(t *testing.T) {
@@ -166,6 +171,7 @@ func TestNonVotersShareTheBlocks(t *testing.T) {
 
 // Replica 4 is the source of the rest of its row, and replica 8 that of its row and of the first of each later row.
 func TestFaultyBodySourceIsBypassed(t *testing.T) {
+	t.Parallel()
 	const voterCount, nonVoterCount, leader, faulty, blockBytes = 4, 56, 1, 8, 1000
 	for name, alterBody := range map[string]func(packet *relay.Packet) (isLost bool){
 		"withholds bodies": func(*relay.Packet) bool { return true },

@@ -233,6 +233,7 @@ func TestBareMajorityStaysConnectedInAnyPartition(t *testing.T) {
 }
 
 func TestExtraLinksCloseAfterPartitionHeals(t *testing.T) {
+	t.Parallel()
 	r := newReplication(t, 60, 5)
 	gridLinks := r.Replicas[0].Router.GetStats().Links
 	r.partition(func(id uint32) bool { return id < 31 })
@@ -252,6 +253,7 @@ func TestExtraLinksCloseAfterPartitionHeals(t *testing.T) {
 }
 
 func TestIsolatedReplicaOpensFewExtraLinks(t *testing.T) {
+	t.Parallel()
 	members := make([]uint32, 1000)
 	for index := range members {
 		members[index] = uint32(index)
@@ -290,6 +292,7 @@ func TestOneWayLinkFailureIsBypassed(t *testing.T) {
 }
 
 func TestLostBodyIsFetchedAndOrderIsKept(t *testing.T) {
+	t.Parallel()
 	for _, senderFails := range []bool{false, true} {
 		network := relaytest.New(t, 4, 7)
 		var received []string
@@ -316,6 +319,7 @@ func TestLostBodyIsFetchedAndOrderIsKept(t *testing.T) {
 }
 
 func TestUnavailableBodyBlocksLaterMessagesOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	network := relaytest.New(t, 2, 8)
 	var received []string
 	network.Deliver = func(message relay.Message) { received = append(received, string(message.Payload)) }
@@ -332,6 +336,7 @@ func TestUnavailableBodyBlocksLaterMessagesOnlyBriefly(t *testing.T) {
 }
 
 func TestLaggingReplicaGetsBodiesFromItsRelay(t *testing.T) {
+	t.Parallel()
 	const blockBytes = 100_000
 	network := relaytest.New(t, 60, 9)
 	bodies := [][]byte{make([]byte, blockBytes)}
@@ -386,6 +391,7 @@ func TestRandomMessagesArriveOnceAndInOrder(t *testing.T) {
 }
 
 func TestRouterRejectsOversizedInput(t *testing.T) {
+	t.Parallel()
 	if _, err := relay.NewRouter(time.Time{}, 0, []uint32{relay.MaxPeerID + 1}); err == nil {
 		t.Error("accepted a replica index above MaxPeerID")
 	}

@@ -213,7 +213,7 @@ func TestRecordWithDeltaEqualsModel(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		f, universe := generateFixture(random, []int{4, 30, 150}[seed%3])
-		header, err := ParseHeader(f.record)
+		header, err := parseHeader(f.record)
 		if label := f.newStub(nil).GetLabel(); err != nil || string(header.Tree) != "posts" || header.Label.Bits != label.Bits || !bytes.Equal(header.Label.Key, label.Key) {
 			t.Fatalf("seed %d: header is %v (%v), expected posts and label %v", seed, header, err, label)
 		}
@@ -413,9 +413,14 @@ func FuzzDecodeLeaf(fuzzer *testing.F) {
 	}
 	fuzzer.Fuzz(func(t *testing.T, seed uint8, record, delta []byte) {
 		f := generate(seed)
-		_, headerErr := ParseHeader(record)
+		_, headerErr := parseHeader(record)
 		if err := f.decodeEntries(t, f.newStub(delta[:min(len(delta), 1<<15)]), record); err == nil && headerErr != nil {
 			t.Fatalf("a record was accepted whose header has the error %v", headerErr)
 		}
 	})
+}
+
+func parseHeader(record []byte) (Header, error) {
+	header, _, err := splitRecord(record)
+	return header, wrapCorruption(err)
 }

@@ -64,12 +64,6 @@ func IsRecord(content []byte) bool {
 	return len(content) > 0 && (content[0] == plainFormat || content[0] == compressedFormat)
 }
 
-// ParseHeader returns the header of record, which it aliases, or segment.ErrCorrupt.
-func ParseHeader(record []byte) (Header, error) {
-	header, _, err := splitRecord(record)
-	return header, wrapCorruption(err)
-}
-
 func splitRecord(record []byte) (header Header, body recordBody, err error) {
 	reader := codec.NewReader(record)
 	if format := reader.ReadUint8(); !IsRecord(record) {

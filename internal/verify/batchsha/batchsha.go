@@ -29,17 +29,10 @@ func CountBlocks(messageBytes int) int {
 	return int(uint(messageBytes+minPaddingBytes+BlockBytes-1) / BlockBytes)
 }
 
-// Pad appends the padding of SHA-256 to the message in buffer[:messageBytes]. It writes only to the first
-// CountBlocks(messageBytes) blocks of buffer.
-func Pad(buffer []byte, messageBytes int) {
-	clear(buffer[messageBytes : BlockBytes*CountBlocks(messageBytes)])
-	markTail(buffer, messageBytes, messageBytes)
-}
-
 // MaxPaddingBytes is the length of the longest padding.
 const MaxPaddingBytes = BlockBytes + lengthBytes
 
-// PadWithSlack is Pad for a buffer that has MaxPaddingBytes after the message, which it overwrites. That spares a call.
+// PadWithSlack appends the padding of SHA-256 to the message in buffer[:messageBytes]. It overwrites the next MaxPaddingBytes.
 func PadWithSlack(buffer []byte, messageBytes int) {
 	*(*[MaxPaddingBytes]byte)(buffer[messageBytes:]) = [MaxPaddingBytes]byte{}
 	markTail(buffer, messageBytes, messageBytes)

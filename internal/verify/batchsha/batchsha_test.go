@@ -78,7 +78,7 @@ func checkBatch(t *testing.T, buffer []byte, length, count int, outputs *[LaneCo
 	var expected [LaneCount]Hash
 	for index := range count {
 		expected[index] = sha256.Sum256(buffer[index*stride:][:length])
-		Pad(buffer[index*stride:], length)
+		padMessage(buffer[index*stride:], length)
 	}
 	original := bytes.Clone(buffer)
 	HashBatch(buffer, CountBlocks(length), count, outputs)
@@ -209,7 +209,7 @@ func BenchmarkHashBatch(b *testing.B) {
 	var outputs [LaneCount]*Hash
 	for index := range outputs {
 		outputs[index] = new(Hash)
-		Pad(messages[index*len(messages)/LaneCount:], length)
+		padMessage(messages[index*len(messages)/LaneCount:], length)
 	}
 	for _, count := range []int{1, 2, 6, 8, 10, LaneCount} {
 		b.Run(fmt.Sprint("count=", count), func(b *testing.B) {
@@ -248,4 +248,10 @@ func BenchmarkHasher(b *testing.B) {
 			})
 		})
 	}
+}
+
+// padMessage is PadWithSlack for a buffer whose next message starts after CountBlocks(messageBytes) blocks.
+func padMessage(buffer []byte, messageBytes int) {
+	clear(buffer[messageBytes : BlockBytes*CountBlocks(messageBytes)])
+	markTail(buffer, messageBytes, messageBytes)
 }

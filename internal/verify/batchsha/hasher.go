@@ -66,7 +66,7 @@ func (h *Hasher) Submit(message []byte, output *Hash) {
 	}
 }
 
-// SubmitPadded is Submit for a message that Pad has padded, which it does not copy.
+// SubmitPadded is Submit for a message that PadWithSlack has padded, which it does not copy.
 func (h *Hasher) SubmitPadded(padded []byte, output *Hash) {
 	switch blockCount := len(padded) / BlockBytes; {
 	case selected.isPortable():

@@ -20,7 +20,7 @@ func Sum(message []byte, output *Hash) {
 	sumBlocks(message[:headBytes], tail[:BlockBytes*CountBlocks(tailBytes)], output)
 }
 
-// SumPadded is Sum for a message that Pad has padded.
+// SumPadded is Sum for a message that PadWithSlack has padded.
 func SumPadded(padded []byte, output *Hash) { sumBlocks(nil, padded, output) }
 
 // sumBlocks sets output to the chaining value after head and tail, which are whole blocks. After a padded message, that is the

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/proofjoin/proofjoin/internal/replication/replaceable"
 	"github.com/proofjoin/proofjoin/internal/replication/slotfile"
 )
 
@@ -248,7 +249,7 @@ func (l *Log) startSegment(state State, index logIndex) error {
 	if err := l.writeRecord(appendHead(make([]byte, frameBytes), head)); err != nil {
 		return err
 	}
-	if err := syncDirectory(l.fileSystem, l.directory); err != nil {
+	if err := replaceable.SyncDirectory(l.fileSystem, l.directory); err != nil {
 		return err
 	}
 	if err := l.writeEnd(); err != nil {
@@ -261,17 +262,6 @@ func (l *Log) startSegment(state State, index logIndex) error {
 		if err := l.fileSystem.Remove(l.getPath(l.oldestSegment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("delete raft log segment: %w", err)
 		}
-	}
-	return nil
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err == nil {
-		err = errors.Join(directory.Sync(), directory.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("sync directory %s: %w", path, err)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/proofjoin/proofjoin/internal/replication/replaceable"
 	"github.com/proofjoin/proofjoin/internal/store/diskread"
 )
 
@@ -24,7 +25,7 @@ func Open(fileSystem vfs.FS, directory string) (*Log, error) {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create raft log directory: %w", err)
 	}
-	if err := syncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
+	if err := replaceable.SyncDirectory(fileSystem, fileSystem.PathDir(directory)); err != nil {
 		return nil, err
 	}
 	log := &Log{fileSystem: fileSystem, directory: directory, oldestSegment: 1}
@@ -101,7 +102,7 @@ func (l *Log) loadSegments() error {
 	l.oldestSegment, l.segment, l.length = newest.head.oldestSegment, segments[len(segments)-1], newest.length
 	// A new end file, and the removal of compacted segments, depend on the last record.
 	if !l.isReadOnly {
-		if err := errors.Join(l.rewriteLastRecord(newest.lastRecord), syncDirectory(l.fileSystem, l.directory)); err != nil {
+		if err := errors.Join(l.rewriteLastRecord(newest.lastRecord), replaceable.SyncDirectory(l.fileSystem, l.directory)); err != nil {
 			return err
 		}
 	}
