@@ -159,7 +159,7 @@ func (i *intake) decodeChunk(encoded [][]byte, start int, decode func([]byte) er
 
 func refuseMalformedWrite(index int, data []byte, cause error) error {
 	hasUnknownVersion := len(data) > 0 && (data[0] < write.Version || data[0] > write.P256Version)
-	if hasUnknownVersion || errors.Is(cause, write.ErrMissingLayout) {
+	if hasUnknownVersion || errors.Is(cause, write.ErrMissingLayout) || errors.Is(cause, write.ErrUnconditionalMembership) {
 		return api.Refusef(api.UpgradeRequired, "write %d: %v", index, cause)
 	}
 	return api.Refusef(api.BadRequest, "write %d: %v", index, cause)

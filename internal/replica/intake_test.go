@@ -35,7 +35,7 @@ func signWrite(t testing.TB, key *manifest.Key) *write.Signed {
 	return signed
 }
 
-func TestIntakeRequiresALayoutOnlyInDocumentOperations(t *testing.T) {
+func TestIntakeRequiresLayoutsOfDocumentsAndConditionsOfMembershipChanges(t *testing.T) {
 	ann := manifest.GenerateKey("ann")
 	withLayout := signWrite(t, ann).Operations[0]
 	withoutLayout := write.Operation{Kind: write.Delete, Collection: "profiles", Key: withLayout.Key}
@@ -43,10 +43,11 @@ func TestIntakeRequiresALayoutOnlyInDocumentOperations(t *testing.T) {
 		operations []write.Operation
 		isRefused  bool
 	}{
-		"version 1":      {[]write.Operation{withoutLayout}, true},
-		"empty layout":   {[]write.Operation{withLayout, withoutLayout}, true},
-		"account":        {[]write.Operation{{Kind: write.DeleteAccount, Account: &write.Account{Owner: "ann"}}}, false},
-		"set_membership": {[]write.Operation{{Kind: write.SetMembership}}, false},
+		"version 1":                    {[]write.Operation{withoutLayout}, true},
+		"empty layout":                 {[]write.Operation{withLayout, withoutLayout}, true},
+		"account":                      {[]write.Operation{{Kind: write.DeleteAccount, Account: &write.Account{Owner: "ann"}}}, false},
+		"set_membership":               {[]write.Operation{{Kind: write.SetMembership, Condition: write.Condition{Kind: write.IfAbsent}}}, false},
+		"unconditional set_membership": {[]write.Operation{{Kind: write.SetMembership}}, true},
 	} {
 		signed, err := write.Sign(&write.Write{Account: ann.Account, Expiry: 1, Operations: test.operations}, make([]byte, 32), ann.PrivateKey)
 		if err != nil {

@@ -35,9 +35,15 @@ func (f *fixture) recordPromotion(quorum int, replacedIndex *uint32) error {
 	change.Member.Role = membership.Voter
 	request, err := membership.EncodeChanges([]membership.Change{change})
 	requireNoError(f.t, err)
+	roster, err := membership.LoadRoster(f.getRosterPath(0))
+	requireNoError(f.t, err)
 	// The fixture's client stays in epoch 0, as it does while a command runs.
 	client, key := clustertest.OpenClient(f.t, f.Cluster, proofjoin.Options{})
-	_, err = client.NewSession().Write(f.t.Context(), key, proofjoin.NewEncodedOperation(write.Operation{Kind: write.SetMembership, Body: request}))
+	operation := write.Operation{Kind: write.SetMembership, Body: request, Condition: write.Condition{Kind: write.IfAbsent}}
+	if len(admin.Current.Members) > len(roster.Genesis.Members) {
+		operation.Condition.Kind = write.IfPresent
+	}
+	_, err = client.NewSession().Write(f.t.Context(), key, proofjoin.NewEncodedOperation(operation))
 	return err
 }
 

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
@@ -46,8 +48,8 @@ func TestBackupAndRestoreSkipTheDirectoryOfAnUnfinishedAdd(t *testing.T) {
 	f.requireAcknowledged(0, 1)
 }
 
-// `member add` of cc41a0b saves the roster without restore_digest.
-func TestKnownIssueOldMemberAddOmitsTheRestoreDigest(t *testing.T) {
+// `member add` of cc41a0b records its change without a condition, and would then save the roster without restore_digest.
+func TestOldMemberAddIsRefusedAndARosterWithoutTheRestoreDigestCanBeRepaired(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Replicas: 1})
 	f.mustWriteProfiles(1)
@@ -56,6 +58,12 @@ func TestKnownIssueOldMemberAddOmitsTheRestoreDigest(t *testing.T) {
 	f.removeData(0)
 	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
 	f.startReplicas(0)
+	client, key := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{})
+	_, err := client.NewSession().Write(t.Context(), key, proofjoin.NewEncodedOperation(write.Operation{Kind: write.SetMembership, Body: []byte("{}")}))
+	if !errors.Is(err, proofjoin.ErrUpgradeRequired) {
+		t.Fatalf("error is %v, expected ErrUpgradeRequired", err)
+	}
+
 	index := f.addMember()
 	added := f.Replicas[index]
 	roster, err := membership.LoadRoster(f.getRosterPath(index))

@@ -9,6 +9,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -143,18 +144,24 @@ func ParseHeader(data []byte) (*Signed, error) {
 	return finishParsing(&reader, signed)
 }
 
-// Validate returns the error of Parse for data, or else ErrMissingLayout if an operation lacks its layout.
+// ErrUnconditionalMembership is the error for a SetMembership without a condition, as the `member` commands of the first two
+// releases sign it. Those can race with another change, and write a members.json that lacks what a new replica needs.
+var ErrUnconditionalMembership = errors.New("a membership change has no condition on the current members: upgrade the proofjoin command")
+
+// Validate returns the error of Parse for data, or else ErrMissingLayout or ErrUnconditionalMembership.
 // It retains no decoded operation.
 func Validate(data []byte) error {
 	reader := codec.NewReader(data)
 	new(Signed).readHeader(&reader, data)
-	var layoutErr error
+	var operationErr error
 	readOperations(&reader, data, func(operation Operation) {
 		if operation.LacksLayout() {
-			layoutErr = ErrMissingLayout
+			operationErr = ErrMissingLayout
+		} else if operation.Kind == SetMembership && operation.Condition.Kind == Always {
+			operationErr = ErrUnconditionalMembership
 		}
 	})
-	return cmp.Or(readSignature(&reader), layoutErr)
+	return cmp.Or(readSignature(&reader), operationErr)
 }
 
 // VisitOperations passes the operations of the write in data to visit, up to the first malformed one, and retains none.

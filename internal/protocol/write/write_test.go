@@ -129,7 +129,8 @@ func FuzzParse(f *testing.F) {
 	f.Add(signWrite(f, newWrite()).Bytes)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		parsed, err := write.Parse(data)
-		if validationErr := write.Validate(data); (validationErr == nil || errors.Is(validationErr, write.ErrMissingLayout)) != (err == nil) {
+		if validationErr := write.Validate(data); (validationErr == nil || errors.Is(validationErr, write.ErrMissingLayout) ||
+			errors.Is(validationErr, write.ErrUnconditionalMembership)) != (err == nil) {
 			t.Fatalf("Validate(%x) returned %v, expected %v", data, validationErr, err)
 		}
 		header, headerErr := write.ParseHeader(data)
