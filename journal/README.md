@@ -135,6 +135,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The history check](fault-check.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)
 - [Tests that had been eased](eased-tests.md)
+- [The time of CI](ci-time.md)
 - [Workloads for comparing stores](disk-workloads.md)
 - [One upgrade guide, in the order of the work](upgrade-guide.md)
 - [Fault checks of the node store](node-store-tests.md)
