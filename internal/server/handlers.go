@@ -54,6 +54,24 @@ func (s *server) handlePositions(r *request) error {
 	return s.admitRead(r)
 }
 
+// handleHeaders admits the request as a read, so that an overload sheds it too. api.MaxHeaderCount is that of a small read.
+func (s *server) handleHeaders(r *request) error {
+	var decoded api.HeadersRequest
+	if err := decoded.Decode(r.body); err != nil {
+		return refuseMalformed(err)
+	}
+	r.read.Root.MinHeight, r.read.headers = decoded.Height, &decoded
+	return s.admitRead(r)
+}
+
+func (s *server) answerHeaders(r *request) error {
+	headers, err := s.replica.ListHeaders(*r.read.headers)
+	if err == nil {
+		r.response.body = (&api.HeadersResponse{Headers: headers}).Append(nil)
+	}
+	return err
+}
+
 // admitRead returns errQueued once the replica has a root for the read. So a read that waits for a
 // root is neither queued nor counted as executing.
 func (s *server) admitRead(r *request) error {
@@ -98,7 +116,9 @@ func (s *server) answerRead(r *request, hasTimedOut bool) {
 
 func (s *server) executeRead(r *request) error {
 	root, err := s.selectRoot(r)
-	if err == nil {
+	if err == nil && r.read.headers != nil {
+		err = s.answerHeaders(r)
+	} else if err == nil {
 		err = s.proveSmall(r, root)
 	}
 	if s.loop.finishRead(); errors.Is(err, errLargeRead) {
@@ -137,21 +157,5 @@ func (s *server) handleEpochs(r *request) error {
 		return err
 	}
 	r.response.body = (&api.EpochsResponse{Transitions: api.LimitTransitions(transitions)}).Append(nil)
-	return nil
-}
-
-func (s *server) handleHeaders(r *request) error {
-	var decoded api.HeadersRequest
-	if err := decoded.Decode(r.body); err != nil {
-		return refuseMalformed(err)
-	}
-	if err := s.replica.CheckReadLimit(); err != nil {
-		return err
-	}
-	headers, err := s.replica.ListHeaders(decoded)
-	if err != nil {
-		return err
-	}
-	r.response.body = (&api.HeadersResponse{Headers: headers}).Append(nil)
 	return nil
 }

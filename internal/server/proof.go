@@ -49,6 +49,8 @@ type read struct {
 	waiter     *watch.Waiter
 	// positionsAccount, unless empty, is the account whose positions are read.
 	positionsAccount string
+	// headers, unless nil, asks for headers in place of a proof.
+	headers *api.HeadersRequest
 	// cost is that of the query, or 0 until an attempt has bound its arguments.
 	cost int
 }

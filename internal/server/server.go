@@ -81,7 +81,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.SubmitPath: s.handleSubmit, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
 		api.EndpointsPath: s.handleEndpoints, api.ChangesPath: s.handleChanges, api.WaitPath: s.handleWait, api.PositionsPath: s.handlePositions, api.HeadersPath: s.handleHeaders,
 	} {
-		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath}, path), metrics.newRouteMetrics(path)}
+		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath, api.HeadersPath}, path), metrics.newRouteMetrics(path)}
 	}
 	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
 	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
