@@ -15,6 +15,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Proving that the other authors have not posted](activity-sets.md)
 - [Immutable fields, counters, periods and filtered id lists](schema-controls.md)
 - [Quotas](quotas.md)
+- [Expiry](expiry.md)
 - [The speed of the Go verifier](verifier-speed.md)
 - [A second verifier, in TypeScript](typescript-verifier.md)
 - [A review of what a client trusts](review.md)

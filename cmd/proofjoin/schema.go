@@ -37,6 +37,15 @@ func newSchemaShowCommand() *cobra.Command {
 	return command
 }
 
+// printExpiries names each expiry of a valid schema file, because one deletes stored documents without a task.
+func printExpiries(command *cobra.Command, schemaJSON []byte) {
+	if proposed, err := schema.Parse(schemaJSON); err == nil {
+		for _, index := range proposed.ListExpiryIndexes() {
+			command.PrintErrf("expiry: each document of %s, stored ones too, is deleted %v after its %s\n", index.Collection.Name, *index.ExpireAfter, index.Columns[0].Field.Name)
+		}
+	}
+}
+
 func newSchemaSetCommand() *cobra.Command {
 	var write writeFlags
 	var isDryRun, shouldWait bool
@@ -67,6 +76,7 @@ func newSchemaSetCommand() *cobra.Command {
 				for _, task := range plan.Tasks {
 					command.PrintErrln("task:", task)
 				}
+				printExpiries(command, schemaJSON)
 				if isDryRun {
 					return nil
 				}

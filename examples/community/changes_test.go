@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -26,7 +27,7 @@ func TestSearchIndexFollowsEditsTakedownsAndDeletedUsers(t *testing.T) {
 	expectPosts(deleteUser(t.Context(), io.Discard, cluster.Session, cluster.CreateAccount("u3"), "u3"), "p04", "p07")
 }
 
-func TestNotificationsArriveWithoutPolling(t *testing.T) {
+func TestNotificationsArriveAndExpireWithoutPolling(t *testing.T) {
 	t.Parallel()
 	cluster := startWithSampleData(t)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -44,6 +45,14 @@ func TestNotificationsArriveWithoutPolling(t *testing.T) {
 		t.Fatal(err)
 	}
 	expectLine(`notifications: ["p04"]`)
+	declared, err := cluster.Session.FetchSchema(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := cluster.Session.Write(ctx, cluster.AdminKey, pj.SetSchema(bytes.Replace(declared, []byte("2592000"), []byte("1"), 1))); err != nil {
+		t.Fatal(err)
+	}
+	expectLine("notifications: []")
 	if cancel(); lines.Scan() || !errors.Is(lines.Err(), context.Canceled) {
 		t.Fatalf("the watch ended with the error %v, expected %v", lines.Err(), context.Canceled)
 	}

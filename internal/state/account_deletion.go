@@ -129,8 +129,9 @@ func (e *execution) deleteDocuments(documents []*document) {
 	if len(documents) == 0 || !e.loadRequired() || e.defersDeletion {
 		return
 	}
-	last := documents[len(documents)-1]
-	e.lastDeletion = &OwnedDocument{last.collection.Name, string(last.collection.ReadValue(last.collection.OwnerField, last.key, last.current.body))}
+	if last := documents[len(documents)-1]; e.jobKind != expiryJob {
+		e.lastDeletion = &OwnedDocument{last.collection.Name, string(last.collection.ReadValue(last.collection.OwnerField, last.key, last.current.body))}
+	}
 	for _, d := range documents {
 		if d.collection.Tombstones {
 			e.requestTombstone(d)

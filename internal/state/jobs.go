@@ -39,6 +39,7 @@ const (
 	accountJob
 	ownerScanJob
 	ownerListJob
+	expiryJob
 	jobKindEnd
 )
 
@@ -69,6 +70,8 @@ func (e *execution) continueJob(j *job) {
 		e.continueOwnerScanJob(j)
 	case ownerListJob:
 		e.continueOwnerListJob(j)
+	case expiryJob:
+		e.continueExpiryJob(j)
 	default:
 		e.recordError(fmt.Errorf("job kind is %d, expected less than %d", e.jobKind, jobKindEnd))
 	}

@@ -180,7 +180,7 @@ func TestQuotaIsPrivateAndNeedsRulesVersion4(t *testing.T) {
 	if !catalog.IsPublic(current.Public) || current.Declared.Collections[2].Quota.MaxStoredBytes != 1 {
 		t.Errorf("the public schema is %s and the declared one %s, expected the quota only in the latter", current.Public.JSON, current.Declared.JSON)
 	}
-	if earlier, _, _ := strings.Cut(string(current.Encode().GetPart(catalog.StatePart).Data), "declared_with_quotas"); strings.Contains(earlier, "quota") {
+	if earlier, _, _ := strings.Cut(string(current.Encode().GetPart(catalog.StatePart).Data), "declared_in_full"); strings.Contains(earlier, "quota") {
 		t.Errorf("earlier clients parse %s, expected no quota", earlier)
 	}
 }

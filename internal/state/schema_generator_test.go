@@ -13,7 +13,7 @@ import (
 type schemaGenerator struct {
 	*rand.Rand
 	collectionCount int
-	// hasVersion4Features adds the field blockTimeField, period fields, indexes with activity sets, quotas, imports and increments. The recorded roots of earlier rules have none.
+	// hasVersion4Features adds the field blockTimeField, period fields, indexes with activity sets, quotas, expiries, imports and increments. The recorded roots of earlier rules have none.
 	hasVersion4Features bool
 }
 
@@ -127,6 +127,15 @@ func (g *schemaGenerator) setQuota(_ *schema.Definition, c *schema.CollectionDef
 	}
 }
 
+// setExpiry adds an index with an expiry, or changes or removes the expiry.
+func (g *schemaGenerator) setExpiry(_ *schema.Definition, c *schema.CollectionDefinition) {
+	index := schema.IndexDefinition{Name: "expiry", Fields: []string{blockTimeField}, Countable: g.IntN(4) == 0}
+	if g.IntN(3) > 0 {
+		index.ExpireAfterSeconds = new(5 + g.Int64N(10))
+	}
+	c.Indexes = append(slices.DeleteFunc(c.Indexes, func(other schema.IndexDefinition) bool { return other.Name == index.Name }), index)
+}
+
 // setEmbedded adds an embedded value or replaces one.
 func (g *schemaGenerator) setEmbedded(definition *schema.Definition, source *schema.CollectionDefinition) {
 	field := drawElement(g.Rand, source.Fields)
@@ -219,7 +228,7 @@ func (g *schemaGenerator) editSchema(s *schema.Schema, editCount int) *schema.Sc
 			g.changePins, g.changePins, g.changePins, g.changePins, g.dropMember, g.dropMember,
 		}
 		if g.hasVersion4Features {
-			edits = append(edits, g.setQuota, g.setQuota)
+			edits = append(edits, g.setQuota, g.setQuota, g.setExpiry)
 		}
 		if count := len(definition.Collections); count < 2 || count < 4 && g.IntN(12) == 0 {
 			edits = append(edits[:0], g.addCollection)

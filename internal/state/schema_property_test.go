@@ -18,6 +18,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
@@ -159,7 +160,10 @@ func (h *changeHistory) executeRandomBlock(changeCount int) {
 		drawn, proposals, base = slices.Insert(drawn, position, drawnWrite{}), append(proposals, proposed), proposed
 	}
 	var applied []*schema.Schema
-	for position, outcome := range h.executeBlock(writes...).Outcomes {
+	expiries, streamEnd := h.listExpiries(), changes.AfterHeight(h.height)
+	outcomes := h.executeBlock(writes...).Outcomes
+	h.applyExpiriesToModel(expiries, streamEnd)
+	for position, outcome := range outcomes {
 		if drawn[position].signed != nil {
 			h.applyToModel(drawn[position], outcome)
 			continue
@@ -178,6 +182,36 @@ func (h *changeHistory) executeRandomBlock(changeCount int) {
 		h.events[string(task.Kind)] = true
 	}
 	h.events["violation"] = h.events["violation"] || len(h.current.Violations) > 0
+}
+
+// listExpiries returns the time at which each stored document expires, by its collection and its primary key.
+func (h *changeHistory) listExpiries() map[[2]string]time.Time {
+	expiries := map[[2]string]time.Time{}
+	for _, index := range h.current.Active.ListExpiryIndexes() {
+		for id := range h.documents[index.Collection.Name] {
+			createdAt := h.readFields(index.Collection.Name, id)[index.Columns[0].Field.Name].(time.Time)
+			expiries[[2]string{index.Collection.Name, string(encodeKey(id))}] = createdAt.Add(*index.ExpireAfter)
+		}
+	}
+	return expiries
+}
+
+// applyExpiriesToModel removes the expired documents whose deletions start the last block's changes, as those of a step do. Where
+// the block's first write made such a deletion, the model repeats it. Any other missing document fails checkState.
+func (h *changeHistory) applyExpiriesToModel(expiries map[[2]string]time.Time, streamEnd changes.Position) {
+	if len(expiries) == 0 {
+		return
+	}
+	for _, change := range h.listChanges(changes.Request{After: streamEnd}) {
+		if change.Kind != changes.Delete {
+			return
+		}
+		if expiry, isFound := expiries[[2]string{change.Collection.Name, string(change.Key)}]; !isFound || expiry.UnixMicro() > h.timestamp {
+			return
+		}
+		delete(h.documents[change.Collection.Name], strings.TrimSuffix(string(change.Key), "\x00"))
+		h.events["expiry"] = true
+	}
 }
 
 func (h *changeHistory) applySchemaToModel(s *schema.Schema) {
@@ -352,7 +386,7 @@ func TestSchemaChangesUnderWritesKeepTheFeaturesOfVersion4Exact(t *testing.T) {
 	if testing.Short() {
 		t.Skip("too slow for short mode")
 	}
-	runChangeHistories(t, *seedCount/12, true, catalog.BuildActivitySets, write.Increment, write.OutOfRange, "period",
+	runChangeHistories(t, *seedCount/12, true, catalog.BuildActivitySets, write.Increment, write.OutOfRange, "period", "expiry",
 		catalog.CountStoredBytes, write.RateQuotaExceeded, write.StorageQuotaExceeded)
 }
 

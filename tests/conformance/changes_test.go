@@ -12,6 +12,7 @@ import (
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/tool/tamper"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
@@ -20,7 +21,8 @@ import (
 )
 
 const changesSchemaJSON = `{"version": 1, "collections": [
-	{"name": "notes", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 16}, {"name": "text", "type": "string"}]},
+	{"name": "notes", "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 16}, {"name": "text", "type": "string"},
+		{"name": "ends_at", "type": "timestamp", "optional": true}], "indexes": [{"name": "by_end", "fields": ["ends_at"], "sparse": true, "expire_after_seconds": 0}]},
 	{"name": "votes", "primary_key": ["day", "rank", "is_up"], "fields": [
 		{"name": "day", "type": "timestamp"}, {"name": "rank", "type": "int"}, {"name": "is_up", "type": "bool"}]}]}`
 
@@ -47,14 +49,15 @@ func readChangesWithGo(ctx context.Context, session *proofjoin.Session, input *c
 // has changes, and the last has a page's worth of puts of one large document.
 func newChangesState(t *testing.T) *certifiedState {
 	type fields = map[string]any
-	current := must(schema.Parse([]byte(changesSchemaJSON)))
+	current := must(catalog.ParsePublic([]byte(changesSchemaJSON)))
 	dropped := must(schema.Parse([]byte(strings.ReplaceAll(changesSchemaJSON, "notes", "drafts"))))
 	kept := []schema.Record{
 		{Collection: "notes", Fields: fields{"id": "a\x00", "text": "The second text of a note, longer than a hash."}},
 		{Collection: "notes", Fields: fields{"id": "large", "text": strings.Repeat("x", 1<<12)}},
 		{Collection: "votes", Fields: fields{"day": time.UnixMicro(rootTimestamp), "rank": int64(-1 << 60), "is_up": true}},
 	}
-	s := newCertifiedState(t, current, encodeRecords(current, kept), 4)
+	s := newCertifiedState(t, must(schema.Parse([]byte(changesSchemaJSON))), encodeRecords(current, kept), 4)
+	s.schema, s.file.Schema = current, string(current.JSON)
 	newRecord := func(kind changes.Kind, source *schema.Schema, name string, key fields) changes.Record {
 		collection := must(source.FindCollection(name))
 		return changes.Record{Kind: kind, Collection: collection, Key: must(collection.EncodeKey(key))}

@@ -57,25 +57,23 @@ func (s *State) hasEmptyState() bool {
 type storedState struct {
 	// Declared is a JSON text within a string, so that a client gets its exact bytes.
 	Declared string `json:"declared"`
-	// DeclaredWithQuotas, unless empty, replaces Declared, which then lacks the quotas. The bundled schema has
-	// quotas, and the commands of 57db603 write only if they can parse Declared.
-	DeclaredWithQuotas string `json:"declared_with_quotas,omitempty"`
+	// DeclaredInFull, unless empty, replaces Declared, which then lacks the keys of rules version 4. The bundled schema has
+	// one, and the commands of 57db603 write only if they can parse Declared.
+	DeclaredInFull string `json:"declared_in_full,omitempty"`
 	State
 }
 
 func (c *Catalog) encodeState() ([]byte, error) {
 	definition := c.Declared.CopyDefinition()
-	for number := range definition.Collections {
-		definition.Collections[number].Write.Quota = schema.QuotaDefinition{}
-	}
-	withoutQuotas, err := json.Marshal(definition)
+	clearVersion4Keys(&definition)
+	reduced, err := json.Marshal(definition)
 	if err != nil {
 		return nil, err
 	}
 	stored := storedState{Declared: string(c.Declared.JSON), State: c.State}
 	// Two texts must take no more than the largest schema does.
-	if len(withoutQuotas) < len(c.Declared.JSON) && len(c.Declared.JSON) <= schema.MaxSchemaBytes/2 {
-		stored.Declared, stored.DeclaredWithQuotas = string(withoutQuotas), stored.Declared
+	if len(reduced) < len(c.Declared.JSON) && len(c.Declared.JSON) <= schema.MaxSchemaBytes/2 {
+		stored.Declared, stored.DeclaredInFull = string(reduced), stored.Declared
 	}
 	return json.Marshal(stored)
 }
@@ -116,7 +114,7 @@ func Decode(public *schema.Schema, state []byte) (*Catalog, error) {
 	if err := json.Unmarshal(state, &stored); err != nil {
 		return nil, fmt.Errorf("%w: the state of its change: %w", schema.ErrInvalidSchema, err)
 	}
-	declared, err := schema.Parse([]byte(cmp.Or(stored.DeclaredWithQuotas, stored.Declared)))
+	declared, err := schema.Parse([]byte(cmp.Or(stored.DeclaredInFull, stored.Declared)))
 	if err != nil {
 		return nil, err
 	}

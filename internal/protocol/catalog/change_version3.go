@@ -48,7 +48,7 @@ func FindVersion4Key(schemaJSON []byte) string {
 		path := strictjson.JoinIndex("", "collections", number)
 		paths = append(paths, path+".write.quota")
 		for position := range collection.Indexes {
-			paths = append(paths, strictjson.JoinIndex(path, "indexes", position)+".activity_sets")
+			paths = append(paths, strictjson.JoinIndex(path, "indexes", position)+".activity_sets", strictjson.JoinIndex(path, "indexes", position)+".expire_after_seconds")
 		}
 		for position := range collection.Fields {
 			paths = append(paths, strictjson.JoinIndex(path, "fields", position)+".period_seconds")

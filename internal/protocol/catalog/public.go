@@ -16,18 +16,31 @@ func clearTransientKeys(definition *schema.Definition) {
 	}
 }
 
+// clearVersion4Keys removes the declarations that 57db603 did not have.
+func clearVersion4Keys(definition *schema.Definition) {
+	for number := range definition.Collections {
+		collection := &definition.Collections[number]
+		collection.Write.Quota = schema.QuotaDefinition{}
+		collection.Write.Rules = slices.DeleteFunc(collection.Write.Rules, func(rule schema.RuleDefinition) bool { return rule.Immutable })
+		for position := range collection.Indexes {
+			collection.Indexes[position].ActivitySets, collection.Indexes[position].ExpireAfterSeconds = false, nil
+		}
+		for position := range collection.Fields {
+			collection.Fields[position].PeriodSeconds = 0
+		}
+	}
+}
+
 // clearPrivateKeys removes the keys that the first release did not have. Its clients refuse a schema with any of them.
 func clearPrivateKeys(definition *schema.Definition) {
+	clearVersion4Keys(definition)
 	definition.Drop, definition.ChangeStream = nil, schema.ChangeStreamDefinition{}
 	for number := range definition.Collections {
 		write := &definition.Collections[number].Write
-		write.DeleterFields, write.Rules, write.Quota = nil, nil, schema.QuotaDefinition{}
-		for position := range definition.Collections[number].Indexes {
-			definition.Collections[number].Indexes[position].ActivitySets = false
-		}
+		write.DeleterFields, write.Rules = nil, nil
 		for position := range definition.Collections[number].Fields {
 			field := &definition.Collections[number].Fields[position]
-			if field.PeriodSeconds = 0; field.Dropped {
+			if field.Dropped {
 				field.Dropped, write.Roles = false, append(write.Roles, schema.GetDropMarker(position))
 			}
 		}

@@ -51,3 +51,20 @@ func TestInvalidQuotasAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestInvalidExpiriesAreRefused(t *testing.T) {
+	const format = `{"version": 1, "collections": [{"name": "posts", "primary_key": ["id"], "fields": [{"name": "id", "type": "int"},
+		{"name": "time", "type": "timestamp", "block_time": true}, {"name": "end", "type": "timestamp", "optional": true}], "indexes": [{"name": "expiry", %s}]}]}`
+	for keys, expected := range map[string]string{
+		`"fields": ["id"], "expire_after_seconds": 1`:                     "one timestamp",
+		`"fields": ["time", "id"], "expire_after_seconds": 1`:             "one timestamp",
+		`"fields": ["end"], "expire_after_seconds": 1`:                    "must be sparse",
+		`"fields": ["time"], "expire_after_seconds": -1`:                  "expected 0 to",
+		`"fields": ["time"], "expire_after_seconds": 9223372036854775807`: "expected 0 to",
+		`"fields": ["time"], "expire_after_seconds": 0`:                   "would delete every document",
+	} {
+		if _, err := schema.Parse(fmt.Appendf(nil, format, keys)); err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "line 2") {
+			t.Errorf("%s: error is %v, expected %q on line 2", keys, err, expected)
+		}
+	}
+}

@@ -78,6 +78,8 @@ type IndexDefinition struct {
 	// A timeline of 500 follows takes 36 KB in place of 249. It is off because each write maintains the sets, and a proof in a small index
 	// can grow. Turn it on for an index that timelines of hundreds of follows merge. See journal/activity-sets.md.
 	ActivitySets bool `json:"activity_sets,omitempty"`
+	// ExpireAfterSeconds makes the cluster delete each document once the block time is this long after its value of the one field.
+	ExpireAfterSeconds *int64 `json:"expire_after_seconds,omitempty"`
 	// Backfill is set by the cluster: "running" while the index lacks older documents.
 	Backfill string `json:"backfill,omitempty"`
 }

@@ -124,7 +124,7 @@ func newIndex(collection *Collection, definition IndexDefinition) (*Index, error
 		}
 		index.Kind, index.Sum, index.Columns = trie.Summed, field, append(index.Columns, Column{Field: field})
 	}
-	return index, cmp.Or(checkNewName(index.Name, collection.FindIndex), checkKeyLength(index.Columns))
+	return index, cmp.Or(checkNewName(index.Name, collection.FindIndex), checkKeyLength(index.Columns), index.setExpiry(definition.ExpireAfterSeconds))
 }
 
 func (i *Index) addColumn(name string) error {

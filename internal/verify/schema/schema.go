@@ -145,6 +145,8 @@ type Index struct {
 	Backfilling bool
 	// HasActivitySets means that writes maintain GetActivityTree. It is never set in a public schema.
 	HasActivitySets bool
+	// ExpireAfter, unless nil, is the time after the value of the first column at which a document expires. It is nil in a public schema.
+	ExpireAfter *time.Duration
 	// CarriesPins means that entries have a part for each of Collection.Pins.
 	CarriesPins bool
 	// PartCount is the number of parts of an entry, before trailing empty parts are trimmed.

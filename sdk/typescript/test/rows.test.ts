@@ -6,6 +6,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 import type { Services } from "../src/client/writer.js";
 import {
@@ -308,6 +309,27 @@ test("a quota rejects a write by its reason, and the fetched schema declares it"
   await assert.rejects(session.write(key, [put("x".repeat(100))]), { reason: "storage_quota_exceeded" });
   await assert.rejects(session.write(key, ["a", "b", "c"].map(put)), { reason: "rate_quota_exceeded", operationIndex: 2 });
   await session.write(key, ["a", "b"].map(put));
+});
+
+test("an expired document is deleted in the change stream", async () => {
+  const collection = "stories";
+  const fields = [
+    { name: "id", type: "int" },
+    { name: "ends_at", type: "timestamp" },
+  ];
+  const indexes = [{ name: "by_end", fields: ["ends_at"], expire_after_seconds: 0 }];
+  const stories = { name: collection, fields, primary_key: ["id"], indexes };
+  await changeSchema(({ collections }) => collections.push(stories));
+  const { height } = await session.write(admin, [
+    { kind: "put", collection, fields: { id: 1, ends_at: "2020-01-01T00:00:00Z" } },
+    { kind: "put", collection, fields: { id: 2, ends_at: "9000-01-01T00:00:00Z" } },
+  ]);
+  while ((await readRows(collection)).length === 2) await setTimeout(50);
+  const { changes } = await session.readChanges({ after: height, collections: [collection] });
+  assert.deepEqual(
+    changes.map((change) => [change.kind, "key" in change && change.key]),
+    [["delete", { id: 1 }]],
+  );
 });
 
 test("concurrent increments of one session all apply, and a later put follows them", async () => {

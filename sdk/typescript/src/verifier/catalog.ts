@@ -25,8 +25,8 @@ interface Task {
 
 interface StoredState {
   declared: string;
-  /** Replaces `declared`, which then lacks the quotas. */
-  declared_with_quotas?: string;
+  /** Replaces `declared`, which then lacks the keys of rules version 4. */
+  declared_in_full?: string;
   running?: Task[];
   pending?: Task[];
   violations?: { collection: string; index: string; primary_keys: string[] }[];
@@ -85,7 +85,7 @@ export function decodeCatalog(schema: Schema, proof: Proof): Catalog {
   const tasks = [...(state.running ?? []), ...(state.pending ?? [])];
   return {
     schema,
-    declaredJson: state.declared_with_quotas ?? state.declared,
+    declaredJson: state.declared_in_full ?? state.declared,
     revisionHeight: state.revision_height ?? 0,
     failedChecks: state.failed_checks ?? [],
     tasks: tasks.map(describeTask),
