@@ -52,7 +52,7 @@ func getProcessCPUTime(b testing.TB) time.Duration {
 // openDataset returns a fixture on the documents that listShards returns, which name identifies. It
 // writes no checkpoint, so the directory can be reused.
 func openDataset(b *testing.B, name string, listShards func(*schema.Schema) ([]bulkload.Shard, error)) *fixture {
-	schemaText, err := []byte(socialschema.JSON), error(nil)
+	schemaText, err := []byte(workload.GetUnlimitedSchemaJSON()), error(nil)
 	if *benchmarkSchema != "" {
 		if schemaText, err = os.ReadFile(*benchmarkSchema); err != nil {
 			b.Fatal(err)

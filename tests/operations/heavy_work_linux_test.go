@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/bench/workload"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
@@ -75,7 +76,7 @@ func (f *fixture) measureBeside(b *testing.B, run func()) {
 }
 
 func startSmallReplica(b *testing.B) *fixture {
-	return startFixture(b, cluster.InitOptions{Replicas: 1, Settings: config.Settings{Memory: 1 << 30}})
+	return startFixture(b, cluster.InitOptions{Replicas: 1, SchemaJSON: []byte(workload.GetUnlimitedSchemaJSON()), Settings: config.Settings{Memory: 1 << 30}})
 }
 
 // BenchmarkBlocksAtTheWorkLimit has 16 accounts write and delete empty posts, each of which moves a post of 16 KiB across a pin limit.

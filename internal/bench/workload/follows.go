@@ -43,10 +43,15 @@ type FollowSpec struct {
 // HasFollows reports whether the dataset has the collection follows.
 func (s *DatasetSpec) HasFollows() bool { return s.Follows != FollowSpec{} }
 
-// GetSchemaJSON returns the bundled social schema, with the collection follows and the activity sets of posts if the dataset has follows.
-// Its quotas count as usual but reject nothing, because one user of a small dataset writes for thousands of people.
+// GetUnlimitedSchemaJSON returns the bundled social schema with quotas that count as usual but reject nothing. One
+// user of a benchmark can write for thousands of people.
+func GetUnlimitedSchemaJSON() string {
+	return maxOperationsPattern.ReplaceAllLiteralString(socialschema.JSON, `"max_operations": 1000000000`)
+}
+
+// GetSchemaJSON returns GetUnlimitedSchemaJSON, with the collection follows and the activity sets of posts if the dataset has follows.
 func (d *Dataset) GetSchemaJSON() []byte {
-	text := maxOperationsPattern.ReplaceAllLiteralString(socialschema.JSON, `"max_operations": 1000000000`)
+	text := GetUnlimitedSchemaJSON()
 	if !d.Spec.Dataset.HasFollows() {
 		return []byte(text)
 	}
