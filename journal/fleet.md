@@ -271,3 +271,39 @@ One machine cannot answer these questions, because its replicas share cores, a d
 1. Sixty voters on disk: when the leader and 9 others lose power, one disk is replaced, and 29 are cut off from 31, do the new store, flow control and transport keep the limits that 57db603 missed at the same load?
 2. 1,000 voters: do the leader's gateways and cheaper writes hold 5,000 writes/s, and do 301 killed voters return within the limits?
 3. Sixty voters with as much data as their disks take: does the brief's load hold for 5 minutes?
+
+Commit 15f20b05 has the reports and the page of the page store's runs, with those of 4 voters. The first two questions ran on that commit, for 105 and 225 core-hours.
+
+| Run | Page store | Node store | Other differences |
+|---|---|---|---|
+| 60 voters at 6,000 writes/s: serving after a power loss | 13 to 25 s | 6 to 9 s; 18 and 29 s on two slow machines | 1,530 MiB, then 1,050; other hosts |
+| Their partition: longest gap; writes/s in it; failed calls | 1.4 s; 2,800; 0.6% | **8.0 s; 250 to 650; 2.6%** | The same |
+| 1,000 voters: acknowledged of 5,000 writes/s; feeds/s | 2,875; 138,221 | 3,109; 139,227 | Two voters on each two-core machine, because only 500 machines were available |
+| 300 of them killed: longest gap; median and longest restart | 3.3 s, in a partition; 34 and 96 s | 2.4 s; 17 and 84 s | Five times the feeds; no generator beside a killed voter; no partition or empty disk |
+
+The overload of 1,000 voters left 264 writes with an unknown outcome, because a generator asks for only a minute. So 2,850 and 2,826 of the two runs' comparisons are inconclusive. None is wrong.
+
+### A bare quorum of unequal machines
+
+The partition was worse than with the page store, for two reasons.
+
+**The gap was the price of ignoring slow voters.** From second 65, the host of replica 1 took 4.4 of its 8 cores and its disk answered in 2.5 ms. It executed 3,200 of the 6,000 writes/s while it served no read, so the leader
+[rightly ignored it](flow-regressions.md#a-slow-tail-of-voters-limited-the-rate), and it was 79 blocks behind when the partition made it the 31st. No rule can give that quorum 6,000 writes/s. Only a leader that always waits for its slowest voter would have avoided the gap.
+
+**The low rate afterwards is a fault of the window.** Each replica then had 1,000 to 3,000 queued reads. The reported capacity fell from 800,000 units a second to 35,000, yet the stages of the slowest voters were only half busy. A block of 50 writes took
+them 50 ms in each stage on average, mostly waiting for a core. The cost divides that wait by the block's size, and a bare quorum takes the highest of 31 such costs. A block may take 200 ms at that cost, so the blocks shrank to their least size.
+
+| Option | Assessment |
+|---|---|
+| Split a small window into two blocks, not four | By calculation 1,000 to 1,700 writes/s, with one more constant. Not built |
+| Estimate a block's fixed time and its cost for a unit separately | The real fix, but blocks of one size cannot tell them apart, so it needs probing. Not built |
+| A voter that the quorum needs refuses reads sooner | It moves 2,500 feeds/s from each slow machine to the fast ones, which served 9,000. Not built |
+
+None would have met the limit on these machines, and each needs a fleet to check it.
+
+### 1,000 voters: the leader is no longer the limit
+
+Before, the leader's core was full at 3,000 writes/s while the median one was 40% idle. Now the leader uses a tenth more CPU time than the median voter, and all cores are full together. A voter spends 0.46 of a core on 3,300 writes/s and 140 feeds/s,
+and a quarter of the core goes to the tunnel and the kernel. Ten such voters took 3,900 of 5,000 writes/s in a rehearsal, so the size of the cluster costs a fifth, and the rest is the cost of a write. Voters that fell behind started 60 state syncs.
+
+That rehearsal's first merge named 11 lost writes. It is the false alarm described above: two generators read their writes back at heights that the next run had written, and the merge lacked that run. With both runs in the model, the real fleet has none.

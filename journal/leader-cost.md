@@ -92,8 +92,7 @@ No seed misses in both, so a seed identifies no lasting scenario. The comparison
 
 ## What remains
 
-No real fleet has run this. By the fleet's earlier figures of 0.09 cores for the sorts and 0.2 ms for a packet, the leader saves about 0.13 cores, and two thirds of its bytes (an extrapolation). Whether that reaches 5,000 writes/s
-is open, since [the median machine was 7% idle](../docs/fleet.md#1000-voters) at that load.
+On [the fleet](fleet.md#1000-voters-the-leader-is-no-longer-the-limit), the leader now takes a tenth more CPU time than the median voter. That did not reach 5,000 writes/s, because every core is full at about 3,300.
 
 - About 590 packets a second are not writes. They are heartbeats, acknowledgements, signatures, reports and statuses on 20 links. Passing all through the gateways would leave about 200 (computed), but one failure would then
   silence a third of the heartbeats, and every commit would take another hop.
