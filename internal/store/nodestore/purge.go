@@ -88,7 +88,7 @@ func (p *purge) run(ctx context.Context, scope engine.PurgeScope) error {
 			return err
 		}
 	}
-	return nil
+	return p.store.segments.SyncRemovals()
 }
 
 // markSegments seals all segments, and marks those that have one of tags for the search. A later record has no bytes of an entry that

@@ -8,10 +8,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -58,6 +60,33 @@ func TestPurgeErasesTheUncommittedTailOfASegment(t *testing.T) {
 	}
 	if requireNoError(t, purgeTrees(t.Context(), store, "posts")); isOnDisk(t, options.FS, []byte(text)) {
 		t.Error("a segment has the text after the purge")
+	}
+}
+
+// TestPurgeEndsOnlyOnceItsRemovalsAreDurable fails the removal of segments, and then cuts the power after a purge.
+func TestPurgeEndsOnlyOnceItsRemovalsAreDurable(t *testing.T) {
+	const text = "taken-down text"
+	options := newSmallOptions()
+	memory := options.FS.(*vfs.MemFS)
+	var failsRemovals atomic.Bool
+	options.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && failsRemovals.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	store := openStore(t, options)
+	requireNoError(t, store.Checkpoint(putValue(t, store, "posts", text), nil))
+	requireNoError(t, store.Checkpoint(putValue(t, store, "posts", "kept"), nil))
+	failsRemovals.Store(true)
+	requireErrorIs(t, purgeTrees(t.Context(), store, "posts"), errorfs.ErrInjected)
+	if !isOnDisk(t, memory, []byte(text)) {
+		t.Fatal("no file has the text after the failed purge, expected the segment that was not removed")
+	}
+	failsRemovals.Store(false)
+	requireNoError(t, purgeTrees(t.Context(), store, "posts"))
+	if isOnDisk(t, memory.CrashClone(vfs.CrashCloneCfg{}), []byte(text)) {
+		t.Error("a file has the text after the purge and a power loss")
 	}
 }
 

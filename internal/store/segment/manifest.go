@@ -167,9 +167,36 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 		}
 		s.mutex.Unlock()
 		for _, next := range unlisted {
-			_ = s.fs.Remove(s.getPath(next.number)) // The next Open removes one that remains.
+			_ = s.fs.Remove(s.getPath(next.number)) // SyncRemovals or the next Open removes one that remains.
 		}
 		return nil
+	}))
+}
+
+// SyncRemovals returns once the files of the segments that earlier commits have removed are durably gone. A commit neither syncs
+// the directory after it unlinks them nor reports a failure of that, because its state is already durable.
+func (s *Set) SyncRemovals() error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	return classifyError(s.use(func() error {
+		names, err := s.fs.List(s.directory)
+		if err != nil {
+			return err
+		}
+		isUsed := map[string]bool{}
+		s.mutex.Lock() // createFile would reuse the name of a released segment.
+		for _, used := range *s.files.Load() {
+			if used != nil && !used.isRemoved {
+				isUsed[getSegmentName(used.number)] = true
+			}
+		}
+		for _, name := range names {
+			if isSegmentName(name) && !isUsed[name] {
+				err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
+			}
+		}
+		s.mutex.Unlock()
+		return errors.Join(err, s.syncDirectory(s.directory))
 	}))
 }
 
