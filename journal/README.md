@@ -79,6 +79,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Signatures and their aggregation](certificates.md)
 - [The shape of the relay tree](relay-tree.md)
 - [Elections that finish in 3 seconds](elections.md)
+- [Three writes for a failover](failover-writes.md)
 - [Block time rests on the signers' clocks](block-time.md)
 - [Backpressure on writes](write-backpressure.md)
 - [Limits of the window that no constant removes](window-limits.md)

@@ -14,4 +14,4 @@
 
 From 300 ms, the change still takes two or three terms, probably because a campaign has only 500 ms for two log writes.
 
-**Tests.** `TestReplacedLeaderProposesNothingWhileItsCandidateStoresTheTerm`, and `TestKnownIssueReplacingTheLeaderOnSlowDisksExceedsTheLimit`.
+**Tests.** `TestReplacedLeaderProposesNothingWhileItsCandidateStoresTheTerm`, and `TestReplacingTheLeaderOnSlowDisksKeepsTheLimit`.

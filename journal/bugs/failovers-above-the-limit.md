@@ -1,4 +1,6 @@
-# Failovers that still take over 3 s
+# Failovers that took over 3 s
+
+**Fixed** by [later changes](../failover-writes.md). The seeds below now run in `TestFormerlySlowestSeedsKeepTheTimeLimits` and `TestFailoverOnSlowDisksKeepsTheLimit`.
 
 **Found by** the simulation, and recorded as limits. All figures are simulated, with [the silent relay](silent-relay-kept-its-routes.md) fixed.
 
@@ -21,14 +23,14 @@ I traced, the leader's links are just beyond the tolerated delay, and a voter th
 | A voter without a lease accepts no prompt append for 500 ms after it has granted a pre-vote | The same 3 still fail |
 | No voter does, even if its lease has returned | 2: seed 1089, and now 3562 |
 
-None is a measurable gain, so no rule was added. `TestKnownIssueSlowLinksAtTheLargestMinorityCanExceedTheLimit` runs the seeds.
+None is a measurable gain, so no rule was added.
 
 ## A busy minority
 
 In seed 199, a voter that runs for 3 ms between pauses of 490 ms campaigns first. Its pre-vote postpones the others, and it wins a second later. It must then be replaced too.
 
 **Attempt.** A pre-vote that shows a pause or a slow link postpones nobody. That fixed seeds 181 and 199 and broke 581, which leaves 2 of 1,500. It is no measurable gain, and on an overloaded fleet it would remove the
-rule that keeps all voters from campaigning at once. Not kept. `TestKnownIssueBusyMinorityCanExceedTheLimit` runs the seeds.
+rule that keeps all voters from campaigning at once. Not kept.
 
 ## Slow disks
 
@@ -36,4 +38,4 @@ With writes of 250 to 500 ms on every disk and round trips of 80 ms, all of 200 
 block and the record of signed headers are written one after another.
 
 **Attempt.** The candidate sends its requests while it writes its term. The median falls to 3.13 s and the maximum to 3.36 s, but 179 of 200 still miss. It would also need a new rule that keeps a crash from letting one
-replica lead a term twice. Not kept. The other writes are what makes a vote, a block and a signature durable. `TestKnownIssueFailoverOnSlowDisksExceedsTheLimit` shows it.
+replica lead a term twice. Not kept. The other writes are what makes a vote, a block and a signature durable.

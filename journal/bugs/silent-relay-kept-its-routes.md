@@ -19,4 +19,4 @@
 
 **Cost.** An idle, slow link carries no message until it has answered.
 
-**Still open.** Those 4 seeds, which `TestKnownIssueFailoverToABareQuorumCanExceedTheLimit` runs. The median is 2.3 s.
+Those 4 seeds pass since [a failover takes fewer steps](../failover-writes.md).

@@ -152,19 +152,32 @@ func TestNoVoteInTheHighestAnsweredTerm(t *testing.T) {
 	s.requireSent(kindVoteResponse, false)
 }
 
-func TestCandidateNeedsADurableTermAndVotesForItsOwnLog(t *testing.T) {
+func TestCandidateNeedsVotesForItsOwnLog(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.waitForPreVote()
+	s.receive(message{kind: kindPreVoteResponse, term: 2}, 1, 2)
+	s.requireSent(kindVote, true)
+	s.receive(message{kind: kindVoteResponse, term: 2, entry: entryID{Term: 1, Index: 7}}, 1, 2)
+	s.requireSent(kindAppend, false)
+	s.receive(message{kind: kindVoteResponse, term: 2, entry: genesisEntry, rejectHint: genesisEntry.Index}, 1, 2)
+	s.requireSent(kindAppend, true)
+}
+
+// The three other votes are a majority. After a crash, the candidate could get them again for the same term.
+func TestCandidateNeedsADurableTerm(t *testing.T) {
 	s := startScriptedCore(t)
 	s.finishCheck(1, genesisEntry)
 	s.waitForPreVote()
 	s.isDiskBlocked = true
 	s.receive(message{kind: kindPreVoteResponse, term: 2}, 1, 2)
-	s.requireSent(kindVote, false)
+	s.receive(message{kind: kindVoteResponse, term: 2, entry: genesisEntry, rejectHint: genesisEntry.Index}, 1, 2, 3)
+	s.advanceTime(500 * time.Millisecond)
+	if s.requireSent(kindAppend, false); s.core.GetStatus().HasLeader {
+		t.Fatal("the candidate leads before its term is durable")
+	}
 	s.isDiskBlocked = false
 	s.flush()
-	s.requireSent(kindVote, true)
-	s.receive(message{kind: kindVoteResponse, term: 2, entry: entryID{Term: 1, Index: 7}}, 1, 2)
-	s.requireSent(kindAppend, false)
-	s.receive(message{kind: kindVoteResponse, term: 2, entry: genesisEntry}, 1, 2)
 	s.requireSent(kindAppend, true)
 }
 
@@ -175,8 +188,8 @@ func TestNewLeaderSendsAVoterWhatItsLogLacks(t *testing.T) {
 	s.waitForPreVote()
 	s.receive(message{kind: kindPreVoteResponse, term: 3}, 2, 3)
 	s.receive(message{kind: kindVoteResponse, term: 3, entry: entryID{Term: 2, Index: 3}, rejectHint: 2}, 2, 3)
-	if !slices.ContainsFunc(s.sent, func(m message) bool { return m.kind == kindAppend && m.entry.Index == 2 && len(m.entries) == 2 }) {
-		t.Errorf("the leader sent %+v, expected an append of 2 entries after index 2", s.sent)
+	if !slices.ContainsFunc(s.sent, func(m message) bool { return m.kind == kindAppend && m.entry.Index == 2 && len(m.entries) == 3 }) {
+		t.Errorf("the leader sent %+v, expected an append after index 2 with the missing entry, the term's first entry and a block", s.sent)
 	}
 }
 

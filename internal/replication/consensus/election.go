@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/proofjoin/proofjoin/internal/replication/election"
 )
@@ -123,21 +124,52 @@ func (c *Core) handleVoteResponse(kind election.Kind, m *message) {
 		if kind == election.VoteResponse && !m.reject && m.term == c.disk.state.Term && m.rejectHint < m.entry.Index {
 			c.raft.shorterVoters = append(c.raft.shorterVoters, *m)
 		}
+		if kind == election.VoteResponse && !m.reject && m.term > c.disk.durableTerm {
+			if m.term == c.disk.state.Term {
+				c.raft.earlyVotes = append(c.raft.earlyVotes, *m)
+			}
+			return
+		}
 		c.stepThroughGate(m.toRaft(c.raft.id), m.isUnconfirmed)
 	}
 }
 
-// skipProbes tells a new leader where the shorter logs of its voters end, as their rejections of its first
-// append would a round trip later. A rejection only makes the library send earlier entries.
-func (c *Core) skipProbes() {
+// releaseEarlyVotes follows a finished write.
+func (c *Core) releaseEarlyVotes() {
+	if c.disk.durableTerm < c.disk.state.Term {
+		return
+	}
+	for _, vote := range c.raft.earlyVotes {
+		c.stepThroughGate(vote.toRaft(c.raft.id), vote.isUnconfirmed)
+	}
+	c.raft.earlyVotes = nil
+}
+
+// sendProbes makes the library send each follower its first append again, now with all entries of the term. A voter
+// with a shorter log gets the entries that it lacks too, as it would after its rejection a round trip later.
+// Neither response says that a follower has stored anything.
+func (c *Core) sendProbes() {
+	responses := map[uint64]message{}
 	for _, vote := range c.raft.shorterVoters {
-		rejection := message{
+		responses[makeRaftID(vote.peer, vote.fromIncarnation)] = message{
 			kind: kindAppendResponse, peer: vote.peer, fromIncarnation: vote.fromIncarnation, term: vote.term,
 			entry: entryID{Index: vote.entry.Index}, reject: true, rejectHint: vote.rejectHint,
 		}
-		c.step(rejection.toRaft(c.raft.id))
 	}
 	c.raft.shorterVoters = nil
+	var followers []uint64
+	c.raft.node.WithProgress(func(id uint64, _ raft.ProgressType, _ tracker.Progress) {
+		if id != c.raft.id {
+			followers = append(followers, id)
+		}
+	})
+	for _, id := range followers {
+		response := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(id), To: new(c.raft.id), Term: new(c.disk.state.Term)}
+		if rejection, isShorter := responses[id]; isShorter && rejection.term == c.disk.state.Term {
+			response = rejection.toRaft(c.raft.id)
+		}
+		c.fail(c.raft.node.Step(response)) // Core.step would count it as an answer.
+	}
 }
 
 // observeResponse binds a granted vote to the log that it was granted to. It adds the end of this replica's
@@ -146,7 +178,6 @@ func (c *Core) observeResponse(response *raftpb.Message) {
 	if response.GetType() == raftpb.MsgVoteResp && !response.GetReject() {
 		response.LogTerm, response.Index = new(c.raft.voteRequest.Term), new(c.raft.voteRequest.Index)
 		response.RejectHint = new(c.disk.last.Index)
-		c.election.GrantVote(c.now.Monotonic)
 	}
 	if response.GetType() == raftpb.MsgPreVoteResp && response.GetReject() {
 		response.LogTerm, response.Index = new(c.disk.last.Term), new(c.disk.last.Index)

@@ -79,6 +79,9 @@ func (s *scriptedFollowers) respond(sent relay.Message) {
 	if request.kind == kindAppend {
 		response.entry = entryID{Index: request.entry.Index + uint64(len(request.entries))}
 	}
+	if request.kind == kindVote {
+		response.rejectHint = request.entry.Index // The voter's log ends there too.
+	}
 	if s.filters[sent.To].isRedundant(s.now.Monotonic, &response, s.core.getAcknowledgementLifetime()) {
 		return
 	}

@@ -64,13 +64,22 @@ func (c *Core) setLeading(isLeader bool) {
 	}
 	c.proposer.quorumCheck = newQuorumCheck(c.raft.id)
 	c.raft.counter.resetCount()
-	c.skipProbes()
 	status := c.raft.node.BasicStatus()
 	c.recovery.leaderEnd = entryID{Term: status.GetTerm(), Index: c.disk.last.Index}
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins = c.disk.last.Index+1, map[uint32]join{}
 	p.window, p.lastTimestamp = uplinkWindow{}, 0
+}
+
+// startTerm proposes an empty block behind the library's first entry of the term, which is no block. The two share one
+// append and one write on each replica, so the first certificate waits for one commit.
+func (c *Core) startTerm() {
+	if !c.election.MustHandOver() {
+		c.proposePayload(nil)
+		c.proposer.nextBlock += c.getBlockInterval()
+	}
+	c.sendProbes()
 }
 
 // advanceDeadline returns the deadline one interval after deadline, skipping
@@ -132,27 +141,31 @@ func (c *Core) mayDelayFailover() bool {
 
 func (c *Core) proposeBlock(interval time.Duration) {
 	p := &c.proposer
-	block := command{kind: commandBlock, timestamp: c.now.Wall}
 	targetBytes := min(c.getBlockLimit(), MaxPayloadBytes)
-	block.payload = c.config.BuildPayload(targetBytes)
-	p.isBacklogged = len(block.payload) >= targetBytes
-	if len(block.payload) > MaxPayloadBytes {
-		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(block.payload), MaxPayloadBytes))
+	payload := c.config.BuildPayload(targetBytes)
+	p.isBacklogged = len(payload) >= targetBytes
+	if len(payload) > MaxPayloadBytes {
+		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(payload), MaxPayloadBytes))
 		return
 	}
 	// Without room, each interval has a block: a voter signs no late one with nonces, so only an empty one may get a certificate.
-	if len(block.payload) > 0 || targetBytes == 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
-		minTimestamp := max(p.lastTimestamp, c.position.Timestamp) + 1
-		if c.config.AlterTimestamp != nil {
-			block.timestamp = c.config.AlterTimestamp(block.timestamp, minTimestamp)
-		}
-		p.lastBlock, p.lastTimestamp = c.now.Monotonic, max(block.timestamp, minTimestamp)
-		p.window.addProposal(p.lastTimestamp, len(block.payload))
+	if len(payload) > 0 || targetBytes == 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
+		c.proposePayload(payload)
 		if c.config.Pacer != nil {
 			c.config.Pacer.AddProposal(p.lastTimestamp)
 		}
-		c.fail(c.raft.node.Propose(block.encode()))
 	}
+}
+
+func (c *Core) proposePayload(payload []byte) {
+	p, block := &c.proposer, command{kind: commandBlock, timestamp: c.now.Wall, payload: payload}
+	minTimestamp := max(p.lastTimestamp, c.position.Timestamp) + 1
+	if c.config.AlterTimestamp != nil {
+		block.timestamp = c.config.AlterTimestamp(block.timestamp, minTimestamp)
+	}
+	p.lastBlock, p.lastTimestamp = c.now.Monotonic, max(block.timestamp, minTimestamp)
+	p.window.addProposal(p.lastTimestamp, len(payload))
+	c.fail(c.raft.node.Propose(block.encode()))
 }
 
 // handleJoin queues a request for a new incarnation.

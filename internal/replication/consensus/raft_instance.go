@@ -48,6 +48,9 @@ type raftInstance struct {
 	ownRequest message
 	// shorterVoters holds the granted votes of the current campaign whose logs are shorter than this one.
 	shorterVoters []message
+	// earlyVotes holds the granted votes whose term is not yet durable here. A candidate requests votes while it
+	// stores its term, but must not lead before that ends: after a crash it could lead the same term again.
+	earlyVotes []message
 }
 
 // memoryStorage never offers a snapshot: state sync happens outside Raft.
@@ -103,6 +106,7 @@ func (c *Core) hasDurableEntry(id entryID) bool {
 // follower from the durable state once the queued writes have finished.
 func (c *Core) stopRaft() {
 	c.raft.node, c.raft.isLeader, c.raft.role = nil, false, election.Follower
+	c.raft.earlyVotes = nil
 	c.disk.dropResponses()
 }
 
@@ -203,24 +207,28 @@ func (c *Core) isFollower() bool {
 func (c *Core) processReady() {
 	for c.raft.node != nil && c.failure == nil && c.raft.node.HasReady() {
 		ready := c.raft.node.Ready()
+		wasLeader := c.raft.isLeader
 		if ready.SoftState != nil {
 			c.raft.role = convertRole(ready.RaftState)
 			c.setLeading(ready.RaftState == raft.StateLeader)
 		}
-		var voteRequests []*raftpb.Message
+		isElected := c.raft.isLeader && !wasLeader
 		for _, m := range ready.Messages {
 			switch m.GetType() {
-			case raftpb.MsgVote:
-				// Sent only when the new term is durable, so that a crash
-				// cannot make this replica lead one term twice.
-				voteRequests = append(voteRequests, m)
 			case raftpb.MsgStorageAppend:
-				c.queueWrite(m, voteRequests)
+				c.queueWrite(m)
 			case raftpb.MsgStorageApply:
 				c.applyEntries(m)
+			case raftpb.MsgApp:
+				if !isElected { // startTerm replaces the first appends.
+					c.deliver(m)
+				}
 			default:
 				c.deliver(m)
 			}
+		}
+		if isElected && c.raft.isLeader {
+			c.startTerm()
 		}
 	}
 }
@@ -229,6 +237,12 @@ func (c *Core) processReady() {
 func (c *Core) deliver(m *raftpb.Message) {
 	if c.raft.node == nil {
 		return
+	}
+	// The candidate's time counts from here, because this disk's delay is probably that of the other voters too.
+	if m.GetType() == raftpb.MsgVoteResp && m.GetReject() {
+		c.election.RejectVote(c.now.Monotonic, m.GetTerm())
+	} else if m.GetType() == raftpb.MsgVoteResp {
+		c.election.GrantVote(c.now.Monotonic)
 	}
 	if m.GetTo() == c.raft.id {
 		c.stepThroughGate(m, !c.recovery.isConfirmed)

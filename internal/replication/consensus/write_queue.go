@@ -28,8 +28,8 @@ type writeQueue struct {
 	// state and last describe the log after all queued writes.
 	state raftlog.State
 	last  entryID
-	// durableCommit is the commit index of the last finished write.
-	durableCommit uint64
+	// durableCommit and durableTerm are those of the last finished write.
+	durableCommit, durableTerm uint64
 	// active is being written if its required field is set.
 	active, next pendingWrite
 	// pendingBytes is the size of the entries in next.
@@ -86,9 +86,8 @@ func (q *writeQueue) takeBatch() *raftlog.Batch {
 	return new(q.active.batch)
 }
 
-// queueWrite handles the library's MsgStorageAppend. Its responses and
-// voteRequests are delivered when all queued writes are durable.
-func (c *Core) queueWrite(m *raftpb.Message, voteRequests []*raftpb.Message) {
+// queueWrite handles the library's MsgStorageAppend. Its responses are delivered when all queued writes are durable.
+func (c *Core) queueWrite(m *raftpb.Message) {
 	if m.GetTerm() != 0 {
 		state := c.disk.state
 		if m.GetTerm() != state.Term {
@@ -100,7 +99,7 @@ func (c *Core) queueWrite(m *raftpb.Message, voteRequests []*raftpb.Message) {
 	}
 	c.recordArrival(m.GetEntries())
 	c.disk.addEntries(m.GetEntries())
-	responses := slices.Concat(voteRequests, m.GetResponses())
+	responses := m.GetResponses()
 	for _, response := range responses {
 		c.observeResponse(response)
 	}
@@ -120,7 +119,7 @@ func (c *Core) queueWrite(m *raftpb.Message, voteRequests []*raftpb.Message) {
 func (c *Core) FinishWrite(now Time) {
 	c.setTime(now)
 	finished := c.disk.active
-	c.disk.active, c.disk.durableCommit = pendingWrite{}, finished.batch.State.Commit
+	c.disk.active, c.disk.durableCommit, c.disk.durableTerm = pendingWrite{}, finished.batch.State.Commit, finished.batch.State.Term
 	if finished.batch.Reset != nil {
 		c.position = c.recovery.restore
 		c.resetStorage(nil)
@@ -129,4 +128,5 @@ func (c *Core) FinishWrite(now Time) {
 	for _, response := range finished.responses {
 		c.deliver(response)
 	}
+	c.releaseEarlyVotes()
 }

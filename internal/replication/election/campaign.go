@@ -17,8 +17,8 @@ const (
 	// nominationDelay is the time that a pre-vote has to win after its first rejection for a longer log.
 	// Other rejections arrive meanwhile.
 	nominationDelay = roundTime / 2
-	// laggingDelay lets the other voters campaign before one that lags. That one must still campaign, because
-	// it may have the only complete log.
+	// laggingDelay lets the other voters campaign before one that lags or keeps pausing. That one must still campaign,
+	// because it may have the only complete log.
 	laggingDelay = time.Second
 )
 
@@ -71,7 +71,7 @@ func (e *Machine) IsCampaigning(view *View) bool {
 
 func (e *Machine) isCampaignDue(view *View) bool {
 	start := max(e.getDeadline(view), e.schedule.postponedUntil)
-	if view.IsLagging {
+	if view.IsLagging || view.Now < e.resumedAt+roundTime/2 {
 		start += laggingDelay
 	}
 	return view.IsEligible && view.Now >= start && view.Now >= start+e.getStagger(view)

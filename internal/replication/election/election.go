@@ -151,6 +151,8 @@ type Machine struct {
 	// lastPrompt is the time of the last contact with at most half the tolerated delay. Only that renews
 	// the lease, so a delay near the limit does not divide the voters into candidates and lease holders.
 	lastPrompt time.Duration
+	// resumedAt is the time of the last Tick that followed its predecessor, at tickedAt, by more than a leader's tolerated delay.
+	tickedAt, resumedAt time.Duration
 	// failedTermCount counts the terms since the last committed entry.
 	failedTermCount int
 }
@@ -164,6 +166,7 @@ func NewMachine(self uint32) *Machine {
 // leader, the leases of its followers make that harmless.
 func (e *Machine) Restart(view *View) {
 	e.lastContact, e.lastProgress, e.schedule.seed = view.Now-Timeout+leaseMargin, view.Now, view.Term
+	e.tickedAt, e.resumedAt = view.Now, view.Now-Timeout
 	if len(view.Voters) == 1 {
 		e.lastContact -= leaseMargin
 	}
@@ -176,9 +179,17 @@ func (e *Machine) StartTerm(now time.Duration, term uint64) {
 	e.failedTermCount++
 }
 
-// GrantVote reports that the library has granted a vote.
+// GrantVote reports that the replica has stored a vote, which may be for itself.
 func (e *Machine) GrantVote(now time.Duration) {
 	e.lastContact = now
+}
+
+// RejectVote reports that the replica has rejected a vote in term, because this log is longer or the vote is split.
+// That candidate may well fail, so it gets only the roundTime for the other votes and its first append.
+func (e *Machine) RejectVote(now time.Duration, term uint64) {
+	if !e.HasLeader(now, term) {
+		e.lastContact = min(e.lastContact, now-Timeout+roundTime)
+	}
 }
 
 // StepDown reports that the replica has stopped leading.
@@ -220,6 +231,10 @@ func (e *Machine) Receive(view *View, message *Message) Action {
 
 // Tick returns Campaign, Nominate, Repeat or Ignore. A leader does not call it.
 func (e *Machine) Tick(view *View) Action {
+	if view.Now > e.tickedAt+getDelayLimit(view) {
+		e.resumedAt = view.Now
+	}
+	e.tickedAt = view.Now
 	switch own := &e.campaign; {
 	case own.nominateAt != 0 && view.Now >= own.nominateAt:
 		own.nominateAt, own.hasYielded = 0, true

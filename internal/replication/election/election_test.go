@@ -40,6 +40,8 @@ type script struct {
 //	run for=DURATION                          ticks, and prints each action and each change in the appends' fate
 //	receive kind=KIND FIELDS                  one message
 //	term to=N [candidate]                     the library enters a term
+//	reject                                    the library rejects a vote in the current term
+//	pause for=DURATION                        time passes without a tick
 //
 // FIELDS are peer, term, index, offset, round-trip, rejection and false-stamps.
 func TestScripts(t *testing.T) {
@@ -99,6 +101,10 @@ func (s *script) runCommand(t *testing.T, command *datadriven.TestData) {
 		if s.view.Role = Follower; command.HasArg("candidate") {
 			s.view.Role = Candidate
 		}
+	case "reject":
+		s.machine.RejectVote(s.view.Now, s.view.Term)
+	case "pause":
+		s.view.Now += parseDuration(t, command, "for")
 	default:
 		t.Fatalf("unknown command %q", command.Cmd)
 	}

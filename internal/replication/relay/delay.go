@@ -13,7 +13,6 @@ const (
 	// A replica whose links all become slow has that long to find a fast extra link.
 	baselinePeriod = 5 * time.Second
 	// A router runs at least every runInterval, so a gap of minPause shows that its own process was late.
-	// No other part of replication detects pauses.
 	runInterval = 100 * time.Millisecond
 	minPause    = 150 * time.Millisecond
 )

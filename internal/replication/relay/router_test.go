@@ -232,6 +232,16 @@ func TestBareMajorityStaysConnectedInAnyPartition(t *testing.T) {
 	})
 }
 
+// In a grid of 3 by 3, the paths from replica 0 to 4 pass through 3 or 1. Both still answer replica 0.
+func TestRelayThatIsCutOffFromItsRowIsBypassed(t *testing.T) {
+	r := newReplication(t, 9, 1)
+	r.ColdDelay = 0
+	r.IsLost = func(from uint32, packet *relay.Packet) bool {
+		return slices.Contains([][2]uint32{{3, 4}, {3, 5}, {1, 4}}, [2]uint32{min(from, packet.To), max(from, packet.To)})
+	}
+	r.expectReplication(0, 2*bypassTimeout, nil)
+}
+
 func TestExtraLinksCloseAfterPartitionHeals(t *testing.T) {
 	t.Parallel()
 	r := newReplication(t, 60, 5)

@@ -121,10 +121,24 @@ func (t *topology) findRoute(now time.Time, destination uint32) (*link, tier) {
 			t.routes[routeKey{links, destination}] = route
 		}
 		if route != nil {
-			return route, links
+			return t.avoidDeadEnd(now, route, destination), links
 		}
 	}
 	return t.findLink(destination), tierUp
+}
+
+// avoidDeadEnd returns route, unless that enters the row of destination at a member without a link to it. The row may have
+// no other member that connects the two, so a grid without sections then opens an extra link to destination, and uses it once it is up.
+func (t *topology) avoidDeadEnd(now time.Time, route *link, destination uint32) *link {
+	if t.grid.hasSections() || now.Before(t.firstProbeAt) || route.peer == destination || t.grid.getRow(route.peer) != t.grid.getRow(destination) ||
+		route.leadsTo(tierUp, destination) {
+		return route
+	}
+	direct := t.ensureLink(now, destination)
+	if direct.neededUntil = now.Add(extraLinkLifetime); direct.isIn(tierUp) {
+		return direct
+	}
+	return route
 }
 
 // maintainExtraLinks keeps an extra link to a distant row, and searches until it has a fast one.

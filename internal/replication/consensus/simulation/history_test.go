@@ -84,6 +84,9 @@ func (c *cluster) checkStatus(p *process, previous consensus.Status) {
 		if other, found := h.leaders[status.Term]; found && other != replica {
 			c.check(fmt.Errorf("%w: replicas %d and %d in term %d", errTwoLeaders, other, replica, status.Term))
 		}
+		if storedTerm := p.log.GetState().Term; storedTerm != status.Term {
+			c.check(fmt.Errorf("%w: replica %d leads term %d with term %d on its disk, and could lead it again after a crash", errTwoLeaders, replica, status.Term, storedTerm))
+		}
 		h.leaders[status.Term] = replica
 	}
 	if status.Incarnation != previous.Incarnation && status.Incarnation != 0 {

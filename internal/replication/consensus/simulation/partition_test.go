@@ -82,17 +82,17 @@ func measureLoadedPartition(t *testing.T, seed uint64) serviceTimes {
 // In these seeds, the new leader's link was busy with copies of blocks for so long that no certificate formed for about 3 s.
 func TestLoadedPartitionKeepsTheTimeLimits(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{6, 7, 12, 16, 20, 28, 40} {
+	for _, seed := range []uint64{6, 7, 12, 16, 20, 28, 40, 49} {
 		if times := measureLoadedPartition(t, seed); times.gap > failoverLimit || times.firstRead > readLimit {
 			t.Errorf("seed %d: %v, expected at most %v and %v", seed, times, failoverLimit, readLimit)
 		}
 	}
 }
 
-// These seeds are the slowest of the first 100. See journal/bugs/new-leader-filled-its-link.md.
+// The old leader commits a block now and then, and collects no certificate. See journal/failover-writes.md.
 func TestKnownIssueLoadedPartitionCanExceedTheLimit(t *testing.T) {
 	t.Parallel()
-	if times := measureLoadedPartition(t, 47).getMaximum(measureLoadedPartition(t, 49)); times.gap <= failoverLimit && times.firstRead <= readLimit {
+	if times := measureLoadedPartition(t, 47); times.gap <= failoverLimit && times.firstRead <= readLimit {
 		t.Errorf("%v, expected the known issue", times)
 	}
 }

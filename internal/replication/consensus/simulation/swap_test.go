@@ -73,7 +73,7 @@ func TestReplacedLeaderProposesNothingWhileItsCandidateStoresTheTerm(t *testing.
 	}
 }
 
-func TestKnownIssueReplacingTheLeaderOnSlowDisksExceedsTheLimit(t *testing.T) {
+func TestReplacingTheLeaderOnSlowDisksKeepsTheLimit(t *testing.T) {
 	t.Parallel()
 	var worst serviceTimes
 	for seed := range uint64(20) {
@@ -81,7 +81,7 @@ func TestKnownIssueReplacingTheLeaderOnSlowDisksExceedsTheLimit(t *testing.T) {
 		worst = worst.getMaximum(c.measureService(15*time.Second, []uint32{replaced.index}))
 		requireNoViolation(t, c)
 	}
-	if worst.gap <= failoverLimit {
-		t.Errorf("%v, expected the known issue", worst)
+	if worst.gap > failoverLimit {
+		t.Errorf("%v, expected a gap of at most %v", worst, failoverLimit)
 	}
 }

@@ -135,7 +135,7 @@ func TestVotesAvoidASilentRelay(t *testing.T) {
 	}
 }
 
-// The known issues below had these seeds in 57db603.
+// Each of these seeds has exceeded its limit with an earlier version. See journal/failover-writes.md.
 func TestFormerlySlowestSeedsKeepTheTimeLimits(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -143,20 +143,13 @@ func TestFormerlySlowestSeedsKeepTheTimeLimits(t *testing.T) {
 		limit time.Duration
 		seeds []uint64
 	}{
-		{"bare_quorum_after_slow_links", failoverLimit, []uint64{683, 560, 923, 23}},
-		{"busy_minority", readLimit, []uint64{199, 181, 545}},
-		{"slow_leader", readLimit, []uint64{1089, 1254, 2867}},
+		{"bare_quorum_after_slow_links", failoverLimit, []uint64{683, 560, 923, 23, 209, 44, 911}},
+		{"busy_minority", readLimit, []uint64{199, 181, 545, 689, 837, 111}},
+		{"slow_leader", readLimit, []uint64{1089, 1254, 2867, 3458, 4472}},
 	} {
 		if duration := measureSlowestSeed(t, test.name, test.seeds...); duration > test.limit {
 			t.Errorf("%s: a seed took %v, expected at most %v", test.name, duration, test.limit)
 		}
-	}
-}
-
-// These seeds are the slowest of the first 1,000. See journal/bugs/silent-relay-kept-its-routes.md.
-func TestKnownIssueFailoverToABareQuorumCanExceedTheLimit(t *testing.T) {
-	if duration := measureSlowestSeed(t, "bare_quorum_after_slow_links", 209, 44, 911); duration <= failoverLimit {
-		t.Errorf("every failover took at most %v, expected the known issue", duration)
 	}
 }
 
@@ -174,29 +167,19 @@ func TestStatelessRelaysDelayNoCertificate(t *testing.T) {
 	}
 }
 
-// A busy voter wins the election, and must be replaced too. See journal/bugs/failovers-above-the-limit.md.
-func TestKnownIssueBusyMinorityCanExceedTheLimit(t *testing.T) {
-	if duration := measureSlowestSeed(t, "busy_minority", 689, 837, 111); duration <= readLimit {
-		t.Errorf("every seed took at most %v, expected the known issue", duration)
-	}
-}
-
-// See journal/bugs/failovers-above-the-limit.md.
-func TestKnownIssueFailoverOnSlowDisksExceedsTheLimit(t *testing.T) {
-	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 40 * time.Millisecond, keys: newKeyring(t, 4)})
-	for _, m := range c.machines {
-		m.diskLatency = 500 * time.Millisecond
-	}
-	c.runFor(5 * time.Second)
-	duration := c.measureLeaderCrash()
-	if requireNoViolation(t, c); duration <= failoverLimit {
-		t.Errorf("the failover took %v, expected the known issue", duration)
-	}
-}
-
-// A voter accepts blocks of the slow leader between a pre-vote and its vote. See journal/bugs/failovers-above-the-limit.md.
-func TestKnownIssueSlowLinksAtTheLargestMinorityCanExceedTheLimit(t *testing.T) {
-	if duration := measureSlowestSeed(t, "slow_leader", 3458, 4472); duration <= readLimit {
-		t.Errorf("every seed took at most %v, expected the known issue", duration)
+// Each write of the log and of the record of signed headers takes 250 to 500 ms. See journal/failover-writes.md.
+func TestFailoverOnSlowDisksKeepsTheLimit(t *testing.T) {
+	t.Parallel()
+	keys := newKeyring(t, 4)
+	for seed := *firstSeed; seed < *firstSeed+10**scenarioSeeds; seed++ {
+		c := startSteadyCluster(t, options{seed: seed, voterCount: 4, latency: 40 * time.Millisecond, keys: keys})
+		for _, m := range c.machines {
+			m.diskLatency = 500 * time.Millisecond
+		}
+		c.runFor(5 * time.Second)
+		duration := c.measureLeaderCrash()
+		if requireNoViolation(t, c); duration > failoverLimit {
+			t.Errorf("seed %d: the failover took %v, expected at most %v", seed, duration, failoverLimit)
+		}
 	}
 }
