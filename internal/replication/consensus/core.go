@@ -3,8 +3,8 @@
 // Core is the deterministic protocol: it takes time, randomness, messages and
 // write completions as inputs and returns its effects as values. Node drives a
 // Core with a real clock, a raftlog.Log and a transport. Around the library,
-// Core adds block timestamps, the timers of package election, a start-up check, catch-up
-// from peers, and a new Raft id for a replica that has lost data.
+// Core adds block timestamps, the timers of package election, a start-up check, the fetches of
+// package catchup, and a new Raft id for a replica that has lost data.
 package consensus
 
 import (
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/replication/catchup"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
 	"github.com/proofjoin/proofjoin/internal/replication/election"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
@@ -99,8 +100,9 @@ type Core struct {
 	proposer    proposer
 	handover    handover
 	recovery    recovery
+	restore     restore
 	gate        quorumGate
-	catchUp     catchUp
+	catchUp     *catchup.Machine
 	filter      responseFilter
 	blockTime   blockTime
 	clockStep   clockStep
@@ -112,7 +114,10 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 	if interval := config.BlockInterval; interval != 0 && (interval < TickInterval || interval > MaxBlockInterval) {
 		return nil, fmt.Errorf("block interval is %v, expected %v to %v", interval, TickInterval, MaxBlockInterval)
 	}
-	c := &Core{config: config, now: now, election: election.NewMachine(config.Self), clockStep: clockStep{acceptedOrigin: getWallOrigin(now)}}
+	c := &Core{
+		config: config, now: now, election: election.NewMachine(config.Self), catchUp: catchup.NewMachine(config.Self, config.Random),
+		clockStep: clockStep{acceptedOrigin: getWallOrigin(now)},
+	}
 	c.disk.state, c.handover.executedTimestamp = log.GetState(), config.Checkpoint.Timestamp
 	c.silentLostVoters = slices.Clone(config.LostVoters)
 	if stored := log.GetCheckpoint(); log.HasEntry(config.Checkpoint.Index, config.Checkpoint.Term) {
@@ -128,7 +133,7 @@ func NewCore(config CoreConfig, log *raftlog.Log, now Time) (*Core, error) {
 		commitIndex, commitTerm = known.Index, max(commitTerm, known.CommitTerm)
 	}
 	for c.position.Index < commitIndex {
-		entries, err := log.Read(c.position.Index, commitIndex, fetchBytes)
+		entries, err := log.Read(c.position.Index, commitIndex, catchup.MaxPageBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -163,7 +168,7 @@ func (c *Core) Tick(now Time) {
 		return
 	}
 	c.tickElection()
-	c.tickCatchUp()
+	c.sendFetch(c.catchUp.Tick(c.getCatchUpView()))
 	c.tickRecovery()
 }
 
@@ -226,7 +231,8 @@ func (c *Core) handleLeaderMessage(m *message) {
 	}
 	isDelivered := c.consultElection(kind, m)
 	if m.term == c.election.GetLeader().Term {
-		c.leaderID, c.catchUp.target = makeRaftID(m.peer, m.fromIncarnation), max(c.catchUp.target, m.senderCommit)
+		c.leaderID = makeRaftID(m.peer, m.fromIncarnation)
+		c.catchUp.RaiseTarget(m.senderCommit)
 		if m.kind == kindHeartbeat {
 			c.leaderClock.addHeartbeat(m.term, clockSample{rawOffset: c.now.getClockOffset(m.clock), pathRoundTrip: m.pathRoundTrip})
 		}
@@ -236,7 +242,7 @@ func (c *Core) handleLeaderMessage(m *message) {
 	}
 	if m.kind == kindAppend {
 		if c.disk.pendingBytes < maxPendingBytes {
-			c.catchUp.lastAppend = c.now.Monotonic
+			c.catchUp.RecordAppend(c.now.Monotonic)
 			c.step(m.toRaft(c.raft.id))
 		}
 		return
@@ -258,7 +264,9 @@ func (c *Core) TakeOutput() (Output, error) {
 	for c.raft.node == nil && c.disk.isIdle() && c.failure == nil && c.resume() {
 		c.processReady()
 	}
-	c.continueCatchUp()
+	if c.raft.node != nil && !c.raft.isLeader {
+		c.sendFetch(c.catchUp.Continue(c.getCatchUpView()))
+	}
 	output := c.output
 	output.Write = c.disk.takeBatch()
 	c.output = Output{}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/proofjoin/proofjoin/internal/replication/catchup"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
 )
 
@@ -95,6 +96,17 @@ func (s *scriptedCore) takeSent(kind messageKind) bool {
 	found := slices.ContainsFunc(s.sent, func(m message) bool { return m.kind == kind && !m.reject })
 	s.sent = nil
 	return found
+}
+
+// takeFetchPeers returns the receivers of the fetches that were sent since the last call of this or takeSent.
+func (s *scriptedCore) takeFetchPeers() (peers []uint32) {
+	for _, m := range s.sent {
+		if m.kind == kindFetch {
+			peers = append(peers, m.peer)
+		}
+	}
+	s.sent = nil
+	return peers
 }
 
 func (s *scriptedCore) requireSent(kind messageKind, expected bool) {
@@ -273,7 +285,7 @@ func TestFollowerTellsASilentLeaderWhatItFetched(t *testing.T) {
 	s := startScriptedCore(t)
 	s.finishCheck(1, genesisEntry)
 	s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, entries: []*raftpb.Entry{makeBlockEntry(0)}}, 2)
-	s.advanceTime(lagTimeout)
+	s.advanceTime(400 * time.Millisecond) // The leader has stopped its appends then.
 	s.requireSent(kindAppendResponse, false)
 	s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 2}, 1)
 	s.requireSent(kindAppendResponse, true)
@@ -319,9 +331,7 @@ func TestLaggingReplicaAsksTheLeaderLast(t *testing.T) {
 	for len(sources) < 3 && s.now.Monotonic < 5*time.Second {
 		s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100}, 1)
 		s.advanceTime(TickInterval)
-		if s.takeSent(kindFetch) {
-			sources = append(sources, s.core.catchUp.sources[0])
-		}
+		sources = append(sources, s.takeFetchPeers()...)
 	}
 	if slices.Index(sources, 1) != 2 {
 		t.Errorf("replica asked %v, expected leader 1 last", sources)
@@ -334,8 +344,8 @@ func TestLaggingReplicaFetchesFromAFastPeer(t *testing.T) {
 		s.core.config.ListFastPeers = func() []uint32 { return []uint32{1, fastPeer} }
 		s.finishCheck(1, genesisEntry)
 		s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100}, 1)
-		s.advanceTime(TickInterval)
-		if sources := s.core.catchUp.sources; !s.takeSent(kindFetch) || !slices.Equal(sources, []uint32{fastPeer, 1}) {
+		s.advanceTime(700 * time.Millisecond) // The first fetch times out.
+		if sources := s.takeFetchPeers(); !slices.Equal(sources, []uint32{fastPeer, 1}) {
 			t.Errorf("sources are %v, expected a fetch from %d and then leader 1", sources, fastPeer)
 		}
 	}
@@ -346,7 +356,7 @@ func TestWithoutALeaderEveryVoterIsAskedForBlocks(t *testing.T) {
 	s := startScriptedCore(t)
 	s.core.config.ListFastPeers = func() []uint32 { return []uint32{fastPeer} }
 	s.core.config.ListSources = func() []uint32 { return []uint32{fastPeer, 2, 3, promotedVoter} }
-	s.advanceTime(10 * pollInterval)
+	s.advanceTime(20 * time.Second)
 	if !slices.ContainsFunc(s.sent, func(m message) bool { return m.kind == kindFetch && m.peer == promotedVoter }) {
 		t.Errorf("replica %d received no fetch, expected one", promotedVoter)
 	}
@@ -355,7 +365,7 @@ func TestWithoutALeaderEveryVoterIsAskedForBlocks(t *testing.T) {
 // Only the source of the state sync retains the log. Its link is down for silence.
 func TestSilentSourceOfAStateSyncIsAskedAgain(t *testing.T) {
 	const source = 3
-	for silence, expectsSync := range map[time.Duration]bool{3 * time.Second: false, 2 * fetchHoldTime: true} {
+	for silence, expectsSync := range map[time.Duration]bool{3 * time.Second: false, 2 * catchup.HoldTime: true} {
 		s := startScriptedCore(t)
 		s.core.config.ListFastPeers = func() []uint32 { return []uint32{1, 2} }
 		s.finishCheck(1, genesisEntry)
@@ -364,10 +374,11 @@ func TestSilentSourceOfAStateSyncIsAskedAgain(t *testing.T) {
 			s.sent = nil
 			s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 100}, 1)
 			s.advanceTime(TickInterval)
-			if !s.takeSent(kindFetch) {
+			peers := s.takeFetchPeers()
+			if len(peers) == 0 {
 				continue
 			}
-			if peer := s.core.catchUp.sources[0]; peer != source {
+			if peer := peers[0]; peer != source {
 				s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, reject: true, senderCommit: 100}, peer)
 			} else if s.now.Monotonic > end {
 				break
@@ -400,14 +411,14 @@ func keepsSource(t *testing.T, entryCount int, commitCount uint64) bool {
 	s.finishCheck(1, genesisEntry)
 	s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 1000}, 1)
 	s.advanceTime(TickInterval)
-	source := s.core.catchUp.sources[0]
+	source := s.takeFetchPeers()[0]
 	s.receive(message{kind: kindHeartbeat, term: 2, senderCommit: 1000 + commitCount}, 1)
 	var entries []*raftpb.Entry
 	for index := range entryCount {
 		entries = append(entries, makeBlockEntry(time.Duration(index+1)*time.Millisecond))
 	}
 	s.receive(message{kind: kindEntries, term: 2, entry: genesisEntry, entries: entries, senderCommit: 1000}, source)
-	return s.core.catchUp.sources[0] == source
+	return s.takeFetchPeers()[0] == source
 }
 
 func TestCatchUpLeavesASourceThatIsSlowerThanTheWrites(t *testing.T) {

@@ -24,7 +24,7 @@ func (c *Core) getElectionView() election.View {
 }
 
 func (c *Core) mayCampaign() bool {
-	return c.recovery.isComplete() && !c.handover.isRetiring && !c.awaitsClock() && !c.disk.last.Precedes(c.recovery.floor) &&
+	return c.recovery.isComplete() && !c.handover.isRetiring && !c.awaitsClock() && !c.disk.last.Precedes(c.recovery.check.floor) &&
 		c.position.Membership.GetMember(c.config.Self).Role == RoleVoter
 }
 
@@ -107,7 +107,7 @@ func (c *Core) requestPendingVotes() {
 
 // handleVoteRequest handles a pre-vote or vote request.
 func (c *Core) handleVoteRequest(kind election.Kind, m *message) {
-	if m.entry.Precedes(c.recovery.floor) || !c.consultElection(kind, m) {
+	if m.entry.Precedes(c.recovery.check.floor) || !c.consultElection(kind, m) {
 		return
 	}
 	// The library's own lease never expires without ticks.

@@ -1,12 +1,16 @@
 package consensus
 
-import "math"
+import (
+	"math"
+
+	"github.com/proofjoin/proofjoin/internal/replication/catchup"
+)
 
 // VisitLogTail calls visit with the height and payload of each block that the log holds after position. Unlike
 // NextBlock it includes the blocks that this replica does not know to be committed, although they may be.
 func (n *Node) VisitLogTail(position Position, visit func(height uint64, payload []byte)) error {
 	for {
-		entries, err := n.log.Read(position.Index, math.MaxUint64, fetchBytes)
+		entries, err := n.log.Read(position.Index, math.MaxUint64, catchup.MaxPageBytes)
 		if err != nil || len(entries) == 0 {
 			return err
 		}

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 	"time"
 )
 
@@ -34,19 +33,11 @@ type recovery struct {
 	token       uint64
 	started     time.Duration
 	nextRequest time.Duration
-	// answered holds the replicas that have answered, and highestTerm their
-	// highest term.
-	answered    map[uint32]bool
-	highestTerm uint64
-	// floor is the highest committed entry in any answer. The replica supports
-	// no candidate, itself included, whose log is behind it.
-	floor entryID
+	check       startupCheck
 	// minHeight is the last result of CoreConfig.GetMinHeight in the check.
 	minHeight uint64
 	// isLost holds the replicas that have answered that they have no Raft id.
 	isLost map[uint32]bool
-	// awaitedVoters holds the voters that the last queries of the check were sent to.
-	awaitedVoters []uint32
 	// isConfirmed means that an entry which was created after this process started is committed and durable here.
 	// The log then has all that this id has acknowledged, and no vote that an old disk lacks can elect a leader.
 	isConfirmed bool
@@ -57,9 +48,6 @@ type recovery struct {
 	replacementEnd uint64
 	// heartbeatExpiry is the time until which a heartbeat shows a replica without a position that a leader exists.
 	heartbeatExpiry time.Duration
-	// restore is the position that the running or next reset installs, and
-	// requestedRestore the argument of a Restore call that has not begun.
-	restore, requestedRestore Position
 }
 
 func (r *recovery) isComplete() bool {
@@ -72,89 +60,7 @@ func (c *Core) startRecovery() {
 	r.isJoining = c.disk.state.Incarnation == 0
 	r.isChecking = !r.isJoining
 	r.token, r.started, r.nextRequest = c.config.Random.Uint64(), c.now.Monotonic, c.now.Monotonic
-	r.answered = map[uint32]bool{}
-}
-
-// Restore continues from a position that the application has reached without
-// this log, as by state sync. Sources are peers that retain the log after it.
-func (c *Core) Restore(position Position, sources ...uint32) {
-	// No replica accepts entries from a non-voter.
-	syncSources := slices.DeleteFunc(slices.Clone(sources), func(source uint32) bool {
-		return position.Membership.GetMember(source).Role != RoleVoter
-	})
-	c.catchUp = catchUp{target: c.catchUp.target, sources: slices.Clone(sources), syncSources: syncSources}
-	if position.Index > max(c.position.Index, c.recovery.requestedRestore.Index) {
-		c.recovery.requestedRestore = position
-		c.stopRaft()
-	}
-}
-
-// resume takes the next step toward a running library instance, and reports
-// whether there was one. No instance is running and no write is queued.
-func (c *Core) resume() bool {
-	r := &c.recovery
-	if position := r.requestedRestore; position.Index > c.position.Index {
-		c.installPosition(position)
-		return true
-	}
-	if c.position.Index == 0 {
-		return false
-	}
-	c.cacheMembership()
-	if state := c.disk.state; state.Term < c.position.CommitTerm {
-		state.Term, state.Vote = c.position.CommitTerm, 0
-		c.disk.setState(state)
-		return true
-	}
-	c.startRaft()
-	c.updateIncarnation(nil)
-	return true
-}
-
-// installPosition moves c.position forward. It keeps the log if that has the
-// position's entry, since the later entries may have been acknowledged.
-func (c *Core) installPosition(position Position) {
-	c.disk.state.Commit = max(c.disk.state.Commit, position.Index)
-	if c.hasDurableEntry(position.getEntryID()) {
-		c.position, c.raft.windowSizes = position, nil
-		c.fail(c.raft.storage.Compact(position.Index))
-		return
-	}
-	c.recovery.restore = position
-	if c.disk.state.Term < position.CommitTerm {
-		c.disk.state.Term, c.disk.state.Vote = position.CommitTerm, 0
-	}
-	c.disk.next.batch.Reset, c.disk.next.required = new(position.toBase()), true
-}
-
-// setIncarnation restarts the library under another id, which has never voted.
-func (c *Core) setIncarnation(incarnation uint32) {
-	c.stopRaft()
-	state := c.disk.state
-	state.Incarnation, state.Vote = incarnation, 0
-	c.disk.setState(state)
-}
-
-// abandonIncarnation stops using the Raft id permanently. The log stays valid.
-func (c *Core) abandonIncarnation() {
-	c.config.Logger.Warn("rejoining under a new raft id", "incarnation", c.disk.state.Incarnation)
-	c.setIncarnation(0)
-	c.startRecovery()
-}
-
-// updateIncarnation reconciles the id on disk with c.position, whose last
-// entries applied joins.
-func (c *Core) updateIncarnation(joins []join) {
-	r := &c.recovery
-	current := c.position.Membership.GetMember(c.config.Self).Incarnation
-	if r.isJoining && slices.Contains(joins, join{replica: c.config.Self, replaces: current - 1, token: r.token}) {
-		c.config.Logger.Info("joined under a new raft id", "incarnation", current)
-		c.setIncarnation(current)
-		r.isJoining, r.isConfirmed = false, true
-	} else if stored := c.disk.state.Incarnation; !r.isJoining && (stored < current || stored > current && stored > c.listVoterSets().newest.GetMember(c.config.Self).Incarnation) {
-		// An incarnation that the whole log has not created is that of another replica's disk.
-		c.abandonIncarnation()
-	}
+	r.check.answered = map[uint32]bool{}
 }
 
 func (c *Core) getQueryInterval() time.Duration {
@@ -173,12 +79,11 @@ func (c *Core) tickRecovery() {
 	switch {
 	case r.isChecking:
 		r.nextRequest = c.now.Monotonic + c.getQueryInterval()
-		r.awaitedVoters = slices.DeleteFunc(c.listVoterSets().listReplicas(), func(voter uint32) bool { return voter == c.config.Self || r.answered[voter] })
-		for _, voter := range r.awaitedVoters {
+		for _, voter := range r.check.listAwaitedVoters(c.config.Self, c.listVoterSets()) {
 			c.send(&message{kind: kindQuery, peer: voter, token: r.token})
 		}
 	case !c.hasLeader():
-	case r.isJoining && c.isCaughtUp() && member.Role != RoleNone:
+	case r.isJoining && c.catchUp.IsCaughtUp(c.getCatchUpView()) && member.Role != RoleNone:
 		r.nextRequest = c.now.Monotonic + joinInterval
 		c.send(&message{kind: kindJoin, peer: leader.Peer, fromIncarnation: member.Incarnation, token: r.token})
 	case !r.isJoining && !r.isConfirmed && r.leaderEnd.Term < leader.Term:
@@ -193,9 +98,9 @@ func (c *Core) tickRecovery() {
 func (c *Core) answerQuery(m *message) {
 	answer := message{kind: kindAnswer, peer: m.peer, token: m.token, reject: c.recovery.isJoining}
 	if !answer.reject {
-		answer.term, answer.entry = max(c.disk.state.Term, c.recovery.highestTerm), c.position.getEntryID()
-		if answer.entry.Precedes(c.recovery.floor) {
-			answer.entry = c.recovery.floor
+		answer.term, answer.entry = max(c.disk.state.Term, c.recovery.check.highestTerm), c.position.getEntryID()
+		if answer.entry.Precedes(c.recovery.check.floor) {
+			answer.entry = c.recovery.check.floor
 		}
 	}
 	if c.raft.isLeader {
@@ -220,11 +125,8 @@ func (c *Core) handleAnswer(m *message) {
 	if !r.isChecking {
 		return
 	}
-	r.answered[m.peer], r.highestTerm = true, max(r.highestTerm, m.term)
-	if r.floor.Precedes(m.entry) {
-		r.floor = m.entry
-	}
-	c.catchUp.target = max(c.catchUp.target, m.entry.Index)
+	r.check.addAnswer(m.peer, m.term, m.entry)
+	c.catchUp.RaiseTarget(m.entry.Index)
 }
 
 // updateConfirmation follows an advance of c.position. An entry of a later term than that of leaderEnd proves
@@ -256,7 +158,7 @@ func (c *Core) getWaitReason() string {
 		return "waiting briefly for voters that this disk does not know, in case it is an old copy"
 	case r.isChecking:
 		return fmt.Sprintf("waiting for more of the voters %v to answer, because they may have blocks that this disk has lost; start them, if necessary with an empty data directory; %s",
-			r.awaitedVoters[:min(len(r.awaitedVoters), maxListedVoters)], lostVotersHint)
+			r.check.awaitedVoters[:min(len(r.check.awaitedVoters), maxListedVoters)], lostVotersHint)
 	case c.awaitsConfirmation():
 		return fmt.Sprintf("waiting for a new block, for which %d of the %d voters must run, because this disk may have lost blocks; %s", c.halfSize/2+2, c.halfSize, lostVotersHint)
 	default:
@@ -275,37 +177,15 @@ func (c *Core) finishCheck() {
 	if c.position.Height < r.minHeight || c.isSoleVoter() && c.now.Monotonic < r.started+soleVoterDelay {
 		return
 	}
-	for _, half := range []Half{IncomingHalf, OutgoingHalf} {
-		voters := c.position.Membership.ListVoters(half)
-		count := 0
-		for _, voter := range voters {
-			if voter == c.config.Self || r.answered[voter] {
-				count++
-			}
-		}
-		if count <= len(voters)/2 {
-			return
-		}
-	}
-	if !c.listVoterSets().isRollbackSafe(func(id uint64) participation {
-		switch voter, _ := splitRaftID(id); {
-		// The check matters only if this disk is the old one. Until it has reached floor, it may have missed its own promotion.
-		case r.answered[voter] && c.position.Index >= r.floor.Index:
-			return participationConfirmed
-		case r.answered[voter] || voter == c.config.Self:
-			return participationUnconfirmed
-		default:
-			return participationNone
-		}
-	}, c.isLost) {
+	if !r.check.hasMajority(c.config.Self, c.position.Membership) || !r.check.isRollbackSafe(c.config.Self, c.position.Index, c.listVoterSets(), c.isLost) {
 		return
 	}
-	r.isChecking, r.answered = false, nil
+	r.isChecking, r.check.answered = false, nil
 	c.stopRaft()
 	// A vote in the highest term may have been lost, so cast none in it.
 	state := c.disk.state
-	if r.highestTerm > state.Term || state.Vote == 0 {
-		state.Term, state.Vote = max(state.Term, r.highestTerm), c.raft.id
+	if r.check.highestTerm > state.Term || state.Vote == 0 {
+		state.Term, state.Vote = max(state.Term, r.check.highestTerm), c.raft.id
 	}
 	c.disk.setState(state)
 }

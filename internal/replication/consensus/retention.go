@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/replication/catchup"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
 )
 
@@ -16,8 +17,6 @@ const (
 	// MaxRetention bounds what holds can retain, in block time, so that
 	// deleted content leaves the log within a known time.
 	MaxRetention = 6 * time.Hour
-	// fetchHoldTime is how long a peer's fetch retains the entries after it.
-	fetchHoldTime = 10 * time.Second
 	// compactionsPerRetention bounds the compactions within minRetention, or within a shorter retention.
 	compactionsPerRetention = 4
 )
@@ -62,7 +61,7 @@ func (r *Retention) AddHold(position Position) (release func()) {
 
 // AddFetch briefly retains the entries that a peer will fetch next.
 func (r *Retention) AddFetch(fetch Fetch, committed Position) {
-	r.fetches[fetch.response.peer] = hold{index: fetch.GetIndex(), expiry: committed.Timestamp + fetchHoldTime.Microseconds()}
+	r.fetches[fetch.response.peer] = hold{index: fetch.GetIndex(), expiry: committed.Timestamp + catchup.HoldTime.Microseconds()}
 }
 
 // AddCheckpoint records a durable checkpoint. It returns the base for

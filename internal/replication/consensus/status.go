@@ -68,7 +68,7 @@ func (c *Core) GetStatus() Status {
 	case c.recovery.isJoining || (!c.recovery.isChecking && c.raft.id != makeRaftID(c.config.Self, status.Incarnation)):
 		// The library starts with a new id once that is durable. A crash before then loses it.
 		status.Phase = PhaseJoining
-	case c.recovery.isChecking || c.position.Index < c.recovery.floor.Index || member.Replacing || c.disk.durableCommit < c.recovery.replacementEnd || c.awaitsConfirmation():
+	case c.recovery.isChecking || c.position.Index < c.recovery.check.floor.Index || member.Replacing || c.disk.durableCommit < c.recovery.replacementEnd || c.awaitsConfirmation():
 		status.Phase, status.WaitReason = PhaseChecking, c.getWaitReason()
 	}
 	if c.raft.isLeader {

@@ -121,7 +121,7 @@ func (c *Core) FinishWrite(now Time) {
 	finished := c.disk.active
 	c.disk.active, c.disk.durableCommit, c.disk.durableTerm = pendingWrite{}, finished.batch.State.Commit, finished.batch.State.Term
 	if finished.batch.Reset != nil {
-		c.position = c.recovery.restore
+		c.position = c.restore.installing
 		c.resetStorage(nil)
 	}
 	c.fail(c.raft.storage.Append(finished.batch.Entries))

@@ -1,14 +1,14 @@
-package consensus
+package catchup
 
 import "time"
 
 const (
-	// initialWindowBytes and maxWindowBytes bound the entries that a catch-up has requested and not received.
-	initialWindowBytes, maxWindowBytes = 256 << 10, 8 << 20
+	// initialWindowBytes and MaxWindowBytes bound the entries that a catch-up has requested and not received.
+	initialWindowBytes, MaxWindowBytes = 256 << 10, 8 << 20
 	// maxPageCount is the number of fetches that share a large window.
 	maxPageCount = 4
-	// fetchBytes bounds the size at which a response to a fetch ends.
-	fetchBytes = maxWindowBytes / maxPageCount
+	// MaxPageBytes bounds the size at which a response to a fetch ends.
+	MaxPageBytes = MaxWindowBytes / maxPageCount
 	// fetchTimeout is the least time that a replica waits for a page before it asks another peer.
 	// A response that arrives later is still used.
 	fetchTimeout = 600 * time.Millisecond
@@ -35,7 +35,7 @@ func (l *fetchLimits) getTimeout() time.Duration { return max(l.timeout, fetchTi
 // addWindow takes the time from the first request of the page that filled the window to its arrival. That includes the waits
 // for dead peers, and so the timeout at most doubles.
 func (l *fetchLimits) addWindow(duration, roundTrip time.Duration) {
-	if duration < fetchTimeout+5*roundTrip && l.windowBytes < maxWindowBytes {
+	if duration < fetchTimeout+5*roundTrip && l.windowBytes < MaxWindowBytes {
 		l.windowBytes, duration = 2*l.getWindowBytes(), 2*duration
 	}
 	l.timeout = min(max(roundTrip+3*duration/time.Duration(l.getPageCount()), l.getTimeout()/2), 2*l.getTimeout())

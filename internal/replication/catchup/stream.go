@@ -1,10 +1,11 @@
-package consensus
+package catchup
 
 import (
 	"slices"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/consensus/raftlog"
+	"github.com/proofjoin/proofjoin/internal/replication/election"
 )
 
 // fetchStream keeps several fetches in flight, so that a catch-up waits for no round trip. A fetch names its page by a
@@ -12,19 +13,19 @@ import (
 // the same offsets in every log, so sources keep no state, and any of them can send the next page.
 type fetchStream struct {
 	// last is the last entry that has arrived in order. It ends at receivedBytes, and the last page at requestedBytes.
-	last                          entryID
+	last                          election.EntryID
 	receivedBytes, requestedBytes int
 	// pending has the pages that last has not passed, in order.
 	pending []pendingPage
 	// early has the responses that have overtaken an earlier one.
-	early []message
+	early []Page
 }
 
 // pendingPage is a fetch without its response.
 type pendingPage struct {
 	peer     uint32
 	endBytes int
-	// time, lastIndex and target are the clock, fetchStream.last and catchUp.target at the request.
+	// time, lastIndex and target are the clock, fetchStream.last and Machine.target at the request.
 	time              time.Duration
 	lastIndex, target uint64
 	// filledWindowBytes is the size of the window if the page filled it, and otherwise 0.
@@ -32,8 +33,8 @@ type pendingPage struct {
 }
 
 // addRequest records the next page, and returns its fetch.
-func (s *fetchStream) addRequest(page pendingPage, limits *fetchLimits) *message {
-	fetch := &message{kind: kindFetch, peer: page.peer, entry: s.last, rejectHint: uint64(s.requestedBytes - s.receivedBytes), commit: uint64(limits.getPageBytes())}
+func (s *fetchStream) addRequest(page pendingPage, limits *fetchLimits) *Request {
+	fetch := &Request{Peer: page.peer, Previous: s.last, SkipBytes: s.requestedBytes - s.receivedBytes, MaxBytes: limits.getPageBytes()}
 	s.requestedBytes += limits.getPageBytes()
 	page.endBytes, page.lastIndex = s.requestedBytes, s.last.Index
 	if len(s.pending)+1 == limits.getPageCount() {
@@ -44,11 +45,11 @@ func (s *fetchStream) addRequest(page pendingPage, limits *fetchLimits) *message
 }
 
 // addPage takes a response with the entries after s.last. It returns their size and the pages that they end.
-func (s *fetchStream) addPage(response *message) (byteCount int, ended []pendingPage) {
-	for _, entry := range response.entries {
+func (s *fetchStream) addPage(response *Page) (byteCount int, ended []pendingPage) {
+	for _, entry := range response.Entries {
 		byteCount += raftlog.CountEntryBytes(len(entry.GetData()))
 	}
-	s.last = getEntryID(response.entries[len(response.entries)-1])
+	s.last = getEntryID(response.Entries[len(response.Entries)-1])
 	s.receivedBytes += byteCount
 	count := 0
 	for count < len(s.pending) && s.pending[count].endBytes <= s.receivedBytes {
@@ -77,12 +78,12 @@ func (s *fetchStream) cancelPages(peer uint32) bool {
 }
 
 // takeEarly returns the response that continues s.last, if it has arrived, and drops those that s.last has passed.
-func (s *fetchStream) takeEarly() (response message, isFound bool) {
-	s.early = slices.DeleteFunc(s.early, func(candidate message) bool {
-		if candidate.entry == s.last {
+func (s *fetchStream) takeEarly() (response Page, isFound bool) {
+	s.early = slices.DeleteFunc(s.early, func(candidate Page) bool {
+		if candidate.Previous == s.last {
 			response, isFound = candidate, true
 		}
-		return candidate.entry.Index <= s.last.Index
+		return candidate.Previous.Index <= s.last.Index
 	})
 	return response, isFound
 }
