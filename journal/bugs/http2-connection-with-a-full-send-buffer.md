@@ -5,7 +5,7 @@
 **Cause**, from reading net/http. The upload blocks with the connection's write mutex, and the next request waits for that while it holds `reqHeaderMu`. `Request.Close` takes effect only under `reqHeaderMu`.
 
 **Fix.** `httptrace` shows through any wrapper that a request has a connection and has not written its headers. If no request to the endpoint writes any for 5 s, or for half of a longer timeout, the pool closes that socket.
-A slow answer blocks no headers, and a slow upload lets them pass between its frames. In the test, the reads behind the blocked upload succeed after 5 s.
+A slow answer blocks no headers, and a slow upload lets them pass between its frames, [if those are small](slow-upload-lost-its-connection.md). In the test, the reads behind the blocked upload succeed after 5 s.
 
 **Rejected.** A copy of the app's transport with a `WriteByteTimeout` misses a wrapped one. The SDK's own transport keeps that setting, which also frees an upload that has no request behind it.
 

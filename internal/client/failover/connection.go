@@ -1,7 +1,9 @@
 package failover
 
 import (
+	"bytes"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -9,6 +11,24 @@ import (
 
 // The methods of this file steer the connections of an http.RoundTripper through what net/http offers. A transport
 // that ignores it loses only time.
+
+// maxFrameBytes limits the HTTP/2 frames of a request. No other request can write its headers during one, and net/http would put 512 KiB into it.
+const maxFrameBytes = 16 << 10
+
+// frameReader returns at most maxFrameBytes at a time.
+type frameReader struct{ io.Reader }
+
+func (r frameReader) Read(buffer []byte) (int, error) {
+	return r.Reader.Read(buffer[:min(len(buffer), maxFrameBytes)])
+}
+
+// openBody leaves a small body a bytes.Reader, which HTTP/1.1 sends in one write with the headers.
+func openBody(body []byte) io.ReadCloser {
+	if len(body) > maxFrameBytes {
+		return io.NopCloser(frameReader{bytes.NewReader(body)})
+	}
+	return io.NopCloser(bytes.NewReader(body))
+}
 
 // abortAfter implements attempt.cancelAfter.
 func (e *exchange) abortAfter(delay time.Duration) {

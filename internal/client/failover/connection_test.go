@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/client/failover"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 // partlyDroppedTransport has one live connection and droppedCount idle ones that a NAT has dropped. It sends every other
@@ -154,6 +155,71 @@ func (c *droppableConnection) Write(data []byte) (int, error) {
 	c.onBlock()
 	<-c.closed.Done()
 	return 0, net.ErrClosed
+}
+
+// slowConnection sends about 60 KB a second, and calls onWrite before each large write.
+type slowConnection struct {
+	net.Conn
+	onWrite func()
+}
+
+func (c slowConnection) Write(data []byte) (int, error) {
+	if len(data) > 4000 {
+		c.onWrite()
+	}
+	time.Sleep(time.Duration(len(data)) * time.Second / 60_000)
+	return c.Conn.Write(data)
+}
+
+// The upload takes longer than a connection may refuse headers, and fits into one frame of the size that a Go server allows.
+func TestSlowUploadKeepsItsHTTP2Connection(t *testing.T) {
+	t.Parallel()
+	var uploadCount atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == api.WritePath {
+			uploadCount.Add(1)
+		}
+		if _, err := io.Copy(io.Discard, request.Body); err != nil && request.URL.Path == api.WritePath {
+			t.Errorf("the upload failed with %v, expected all of it", err)
+		}
+		_, _ = io.WriteString(writer, "valid")
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	uploading, onWrite := context.WithCancel(t.Context())
+	defer onWrite()
+	base := server.Client().Transport.(*http.Transport)
+	base.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, network, address)
+		return slowConnection{socket, onWrite}, err
+	}
+	pool, err := newPool(t.Context(), failover.Config{Endpoints: []string{server.URL}, MaxInFlight: maxInFlight, Transport: base})
+	if err == nil {
+		err = call(t.Context(), pool, "")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for index := range 4 {
+		calls.Go(func() {
+			<-uploading.Done()
+			time.Sleep(time.Duration(index) * 500 * time.Millisecond)
+			if err := call(t.Context(), pool, ""); err != nil {
+				t.Errorf("the read failed with %v, expected a response", err)
+			}
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = pool.Pool.Call(ctx, failover.Request{Class: failover.Write, MaxAttempts: 1, Path: api.WritePath, Prepare: func() ([]byte, failover.Verifier) {
+		return make([]byte, 420_000), func(*failover.Response) error { return nil }
+	}})
+	if onWrite(); err != nil || uploadCount.Load() != 1 {
+		t.Errorf("the error is %v after %d uploads, expected one that succeeds", err, uploadCount.Load())
+	}
 }
 
 // This test uses real time, because a wait for net/http's write mutex stops the clock of synctest.

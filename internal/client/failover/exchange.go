@@ -1,7 +1,6 @@
 package failover
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -68,10 +67,9 @@ func (e *exchange) run(ctx context.Context, path string, body []byte) {
 	if !e.callDeadline.IsZero() {
 		requestURL.RawQuery += "&" + api.TimeoutParameter + "=" + strconv.FormatInt(max(time.Until(e.callDeadline).Milliseconds(), 0), 10)
 	}
-	openBody := func() io.ReadCloser { return io.NopCloser(bytes.NewReader(body)) }
 	request := http.Request{
-		Method: http.MethodPost, URL: &requestURL, ContentLength: int64(len(body)), Body: openBody(),
-		GetBody: func() (io.ReadCloser, error) { return openBody(), nil },
+		Method: http.MethodPost, URL: &requestURL, ContentLength: int64(len(body)), Body: openBody(body),
+		GetBody: func() (io.ReadCloser, error) { return openBody(body), nil },
 		// Empty values send neither header. The key lets net/http resend on a stale idle connection.
 		Header: http.Header{"User-Agent": nil, "Idempotency-Key": nil},
 		Close:  e.closeSuspectConnections(),
