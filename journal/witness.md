@@ -37,6 +37,16 @@ A link and the check of an evidence file are the same code, `trust.Branch`, with
 - **A pair that cannot be linked is a warning.** Every restore makes one, and it proves nothing. `--once` fails on it, so a script cannot take it for a pass.
 - **Old transitions are not added as certificates**, or each start would warn of every past epoch. Two different transitions of one epoch are.
 
+## Following the members
+
+The first witness kept the endpoints of `cluster.json`, and so saw nothing once all members were replaced. Each poll now asks one random replica for the proven membership document, and applies it with the clients' function.
+That is one more request and one pairing a poll. A refresh only at the end of an epoch would miss non-voters.
+
+- Only the newest signer set counts here, or leaked keys of retired voters could send the witness elsewhere.
+- A former member stays while it answers, because a copy that missed its removal is a likely fork.
+- The state file has the learned endpoints. Without them, a restart would know only dead ones.
+- A change names a first member only by its index, so its endpoint stays, and fails `--once`. The replicas' list of those endpoints is unproven, and with it a liar could excuse any silent replica.
+
 ## The certificate of a result
 
 A client skips the signature of a header that it knows. Exposing the bytes of the response would therefore have handed out an unchecked signature, or nothing where the response omits it. The trust store now returns the certificate that it verified, and
@@ -68,4 +78,4 @@ The feed's time was not measured again. A read does no further work but to store
 - A restore looks like a fork that starts with no previous hash. Dishonest voters can use that, and get only a warning. Closing it needs a restore record that the admin signs.
 - Two sides of a restored cluster that are over 16,384 heights apart give only warnings, until the lower one passes a certificate that the witness holds.
 - Two sides that chose different voters for one epoch are compared only by their transitions. If no replica links those and their timestamps are in order, one side's certificates are reported as invalid.
-- The witness does not learn the endpoints of new members, and witnesses do not exchange certificates.
+- Witnesses do not exchange certificates.

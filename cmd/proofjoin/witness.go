@@ -58,9 +58,9 @@ func newWitnessCommand() *cobra.Command {
 	}
 	f.register(command)
 	flags := command.Flags()
-	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "base URLs to follow in place of those in cluster.json")
+	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "base URLs to follow in place of the members")
 	flags.StringVar(&f.evidencePath, "evidence", "evidence.json", "new file for the evidence of two histories")
-	flags.StringVar(&f.statePath, "state", "", "file that carries the highest certificate from one run to the next")
+	flags.StringVar(&f.statePath, "state", "", "file that carries the highest certificate and the members from one run to the next")
 	flags.DurationVar(&f.interval, "interval", time.Second, "time between two requests for a replica's certificate")
 	flags.BoolVar(&f.isOnce, "once", false, "compare once, and fail unless every replica answers and all certificates are linked")
 	return command
@@ -78,17 +78,21 @@ func (f *witnessFlags) openWitness(ctx context.Context, certificates []string) (
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.clusterPath, err)
 	}
-	if len(f.endpoints) == 0 {
-		f.endpoints = remote.Manifest.Endpoints
+	endpoints := f.endpoints
+	if len(endpoints) == 0 {
+		endpoints = remote.Manifest.Endpoints
 	}
-	if len(f.endpoints) == 0 {
+	if len(endpoints) == 0 {
 		return nil, fmt.Errorf("%s has no endpoints, expected some there or in --endpoints", f.clusterPath)
 	}
 	attemptCount := linkAttemptCount
 	if f.isOnce {
 		attemptCount = 1
 	}
-	follower := witness.New(remote.PostMessage, f.endpoints, trust.NewEpochChain(remote.Manifest.ClusterID, signers), attemptCount)
+	follower := witness.New(remote.PostMessage, endpoints, trust.NewEpochChain(remote.Manifest.ClusterID, signers), attemptCount)
+	if len(f.endpoints) == 0 {
+		follower.FollowMembers()
+	}
 	if err := f.loadState(follower); err != nil {
 		return nil, fmt.Errorf("--state: %w", err)
 	}
@@ -155,8 +159,8 @@ func (f *witnessFlags) pollReplicas(ctx context.Context, follower *witness.Witne
 }
 
 // logChanges logs the endpoints that have begun or ceased to fail.
-func (f *witnessFlags) logChanges(previous, current map[string]error) {
-	for _, endpoint := range f.endpoints {
+func (f *witnessFlags) logChanges(endpoints []string, previous, current map[string]error) {
+	for _, endpoint := range endpoints {
 		if err := current[endpoint]; err != nil && previous[endpoint] == nil {
 			f.logger.Warn("no valid certificate", "endpoint", endpoint, "error", err)
 		} else if err == nil && previous[endpoint] != nil {
@@ -170,10 +174,10 @@ func (f *witnessFlags) checkOnce(command *cobra.Command, follower *witness.Witne
 	if err != nil {
 		return err
 	}
-	f.logChanges(nil, report.Failures)
+	f.logChanges(follower.GetEndpoints(), nil, report.Failures)
 	if len(report.Failures) > 0 || len(report.Gaps) > 0 {
 		return fmt.Errorf("no conflict was found, but the check is incomplete: %d of %d endpoints supplied no valid certificate, and %d pairs of certificates are not linked",
-			len(report.Failures), len(f.endpoints), len(report.Gaps))
+			len(report.Failures), len(follower.GetEndpoints()), len(report.Gaps))
 	}
 	lowest, highest := follower.GetHeights()
 	_, err = fmt.Fprintf(command.OutOrStdout(), "All certificates, from height %d to %d, belong to one history.\n", lowest, highest)
@@ -191,10 +195,10 @@ func (f *witnessFlags) followReplicas(ctx context.Context, follower *witness.Wit
 		} else if err != nil {
 			return err
 		}
-		f.logChanges(failures, report.Failures)
+		f.logChanges(follower.GetEndpoints(), failures, report.Failures)
 		if failures = report.Failures; time.Since(progressTime) >= progressInterval {
 			_, highest := follower.GetHeights()
-			f.logger.Info("following", "height", highest, "endpoints", len(f.endpoints), "failing", len(failures))
+			f.logger.Info("following", "height", highest, "endpoints", len(follower.GetEndpoints()), "failing", len(failures))
 			progressTime = time.Now()
 		}
 		select {
@@ -207,7 +211,7 @@ func (f *witnessFlags) followReplicas(ctx context.Context, follower *witness.Wit
 
 // saveEvidence prints the evidence if it cannot write the file, because the replicas may never serve it again.
 func (f *witnessFlags) saveEvidence(command *cobra.Command, fork *witness.ForkError) error {
-	if err := witness.WriteFile(f.evidencePath, fork.Evidence); err != nil {
+	if err := witness.WriteFile(f.evidencePath, &witness.File{Evidence: *fork.Evidence}); err != nil {
 		return errors.Join(fmt.Errorf("%w; the evidence is on standard output, because --evidence failed: %w", fork, err), printJSON(command, fork.Evidence, false))
 	}
 	return fmt.Errorf("%w; the evidence is in %s, which `proofjoin verify-conflict` checks", fork, f.evidencePath)

@@ -171,6 +171,30 @@ func TestWitnessAccusesNoHonestCluster(t *testing.T) {
 	}
 }
 
+func TestWitnessFollowsAClusterWhoseMembersWereAllReplaced(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2, Quorum: 2})
+	firstManifest, err := os.ReadFile(f.ManifestPath())
+	requireNoError(t, err)
+	firstManifestPath := filepath.Join(t.TempDir(), "cluster.json")
+	requireNoError(t, os.WriteFile(firstManifestPath, firstManifest, 0o600))
+	w := f.newWitness()
+	w.start("--cluster", firstManifestPath)
+	for replaced := range 2 {
+		added := f.addMember()
+		requireNoError(t, f.Replicas[added].Start())
+		f.waitForStatus(added, "serves", func(status api.Status) bool { return status.State == api.Serving })
+		mustRunCommand(t, f.getMemberArguments("replace", fmt.Sprint(replaced), fmt.Sprint(added))...)
+		f.waitUntilKeyIsErased(replaced)
+		f.Replicas[replaced].Kill()
+		w.waitForProgress()
+	}
+	w.stop()
+	w.start("--cluster", firstManifestPath)
+	w.waitForProgress()
+	w.stop()
+}
+
 // The sides are restored, so timestamps prove nothing, and only the headers between their heights do.
 func TestWitnessFindsTwoCopiesAtDifferentHeights(t *testing.T) {
 	t.Parallel()

@@ -24,11 +24,11 @@ type certificateResponse struct {
 }
 
 // fetchCertificates returns the newest certificate of each endpoint. It looks up no result, which every release answers.
-func (w *Witness) fetchCertificates(ctx context.Context) []certificateResponse {
-	responses, body := make([]certificateResponse, len(w.endpoints)), (&api.ResultsRequest{}).Append(nil)
+func (w *Witness) fetchCertificates(ctx context.Context, endpoints []string) []certificateResponse {
+	responses, body := make([]certificateResponse, len(endpoints)), (&api.ResultsRequest{}).Append(nil)
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRequestCount)
-	for index, endpoint := range w.endpoints {
+	for index, endpoint := range endpoints {
 		group.Go(func() error {
 			responses[index].err = w.post(ctx, endpoint, api.ResultsPath, body, func(data []byte) (err error) {
 				var response api.ProofResponse

@@ -16,8 +16,15 @@ import (
 // maxFileBytes holds the most headers, 6 MB, and 500 transitions of 1,000 voters.
 const maxFileBytes = 256 << 20
 
-// ReadFile decodes an evidence file or a state file. It verifies nothing.
-func ReadFile(path string) (*trust.Evidence, error) {
+// File is the content of an evidence file or a state file.
+type File struct {
+	trust.Evidence
+	// Endpoints, in a state file, are those that cluster.json lacks.
+	Endpoints []string `json:"endpoints,omitempty"`
+}
+
+// ReadFile decodes the file at path. It verifies nothing.
+func ReadFile(path string) (*File, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -29,16 +36,16 @@ func ReadFile(path string) (*trust.Evidence, error) {
 	} else if len(data) > maxFileBytes {
 		return nil, fmt.Errorf("%s exceeds %d bytes", path, maxFileBytes)
 	}
-	var evidence trust.Evidence
-	if err := configfile.DecodeVersionedText(data, trust.EvidenceVersion, &evidence); err != nil {
+	var content File
+	if err := configfile.DecodeVersionedText(data, trust.EvidenceVersion, &content); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return &evidence, nil
+	return &content, nil
 }
 
 // WriteFile replaces the file at path atomically and durably.
-func WriteFile(path string, evidence *trust.Evidence) error {
-	data, err := json.MarshalIndent(evidence, "", "  ")
+func WriteFile(path string, content *File) error {
+	data, err := json.MarshalIndent(content, "", "  ")
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -68,6 +69,8 @@ type Witness struct {
 	entries      []entry
 	// lastHeaders has the last valid header of each endpoint, so that a stalled replica's is added once, also if it has been dropped.
 	lastHeaders map[string]certificate.Header
+	// members is nil if endpoints is constant.
+	members *memberFollower
 }
 
 // New returns a witness that tries to link each pair of certificates in up to attemptCount calls of Poll.
@@ -75,22 +78,24 @@ func New(post PostFunc, endpoints []string, epochs *trust.EpochChain, attemptCou
 	return &Witness{post: post, endpoints: endpoints, attemptCount: attemptCount, epochs: epochs, lastHeaders: map[string]certificate.Header{}}
 }
 
-// SaveState returns what LoadState needs to continue: the highest certificate with its transitions. It is nil without a certificate.
-func (w *Witness) SaveState() *trust.Evidence {
+// SaveState returns what LoadState needs to continue: the highest certificate with its transitions, and the endpoints of new members.
+// It is nil without a certificate.
+func (w *Witness) SaveState() *File {
 	if len(w.entries) == 0 {
 		return nil
 	}
-	return trust.NewEvidence(w.epochs, w.entries[len(w.entries)-1].Certificate)
+	return &File{*trust.NewEvidence(w.epochs, w.entries[len(w.entries)-1].Certificate), w.listLearnedEndpoints()}
 }
 
-// LoadState verifies a result of SaveState, and adds its certificate. It must be the first call.
-func (w *Witness) LoadState(state *trust.Evidence) error {
+// LoadState verifies a result of SaveState, and adds its certificate. It must precede AddCertificate and Poll.
+func (w *Witness) LoadState(state *File) error {
 	if len(state.Certificates) != 1 {
 		return fmt.Errorf("the certificate count is %d, expected 1", len(state.Certificates))
 	}
 	certificates, err := state.VerifyCertificates(w.epochs)
 	if err == nil {
 		w.insertCertificate(certificates[0], "")
+		w.addLearnedEndpoints(state.Endpoints)
 	}
 	return err
 }
@@ -118,17 +123,9 @@ func (w *Witness) GetHeights() (lowest, highest uint64) {
 // Poll adds the newest certificate of each replica, and links the new pairs. Its error is a *ForkError, or that of ctx.
 func (w *Witness) Poll(ctx context.Context) (*Report, error) {
 	report := &Report{Failures: map[string]error{}}
-	var available []string
-	for index, response := range w.fetchCertificates(ctx) {
-		endpoint := w.endpoints[index]
-		if response.err == nil {
-			available = append(available, endpoint)
-			response.err = w.addNewest(ctx, response.certificate, endpoint)
-		}
-		if response.err != nil {
-			report.Failures[endpoint] = response.err
-		}
-	}
+	available := w.pollEndpoints(ctx, w.endpoints, report)
+	available = append(available, w.pollEndpoints(ctx, w.refreshEndpoints(ctx, available), report)...)
+	maps.DeleteFunc(report.Failures, func(endpoint string, _ error) bool { return !slices.Contains(w.endpoints, endpoint) })
 	excessCount := max(len(w.entries)-maxEntryCount, 0)
 	for index := 1; index < len(w.entries); index++ {
 		lower, higher := &w.entries[index-1], &w.entries[index]
@@ -147,6 +144,21 @@ func (w *Witness) Poll(ctx context.Context) (*Report, error) {
 	}
 	w.entries = slices.Delete(w.entries, 0, excessCount)
 	return report, ctx.Err()
+}
+
+// pollEndpoints adds the newest certificate of each endpoint, and returns those that sent one, valid or not.
+func (w *Witness) pollEndpoints(ctx context.Context, endpoints []string, report *Report) (available []string) {
+	for index, response := range w.fetchCertificates(ctx, endpoints) {
+		endpoint := endpoints[index]
+		if response.err == nil {
+			available = append(available, endpoint)
+			response.err = w.addNewest(ctx, response.certificate, endpoint)
+		}
+		if response.err != nil {
+			report.Failures[endpoint] = response.err
+		}
+	}
+	return available
 }
 
 // addNewest also compares the transitions of a replica whose certificate fails, because its history may have other signers.
