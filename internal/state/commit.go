@@ -30,15 +30,16 @@ func (c *treeChanges) writeChanges(tree *store.BatchTree) {
 	}
 }
 
-// commit applies the changes to the latest snapshot of target, whose content is the state that e has read.
-func (e *execution) commit(target *store.Store) error {
-	batch := target.NewBatch()
+// commit applies the changes to the latest snapshot of target, whose content is the state that g has read.
+func (g *PreparedGroup) commit(target *store.Store) error {
+	e, batch := g.execution, target.NewBatch()
 	if e.isLast {
 		e.pruneBefore(batch, target.Latest(), usageTree, e.getWindowStart())
 		e.pruneBefore(batch, target.Latest(), ratesTree, e.timestamp)
 	}
 	var writers sync.WaitGroup
-	for _, changes := range e.listChangedTrees() {
+	changedTrees := e.listChangedTrees()
+	for _, changes := range changedTrees {
 		writers.Go(func() { changes.writeChanges(batch.Tree(changes.treeName, changes.kind)) })
 	}
 	if e.isLast {
@@ -49,6 +50,11 @@ func (e *execution) commit(target *store.Store) error {
 	e.recordError(e.writeChangeStream(batch, target.Latest()))
 	if writers.Wait(); e.err != nil {
 		return e.err
+	}
+	if g.prefetch.Wait(); g.isPrefetched {
+		for _, changes := range changedTrees {
+			batch.Tree(changes.treeName, changes.kind).SkipPrefetch()
+		}
 	}
 	_, err := batch.Commit()
 	return err

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -25,8 +26,9 @@ type PreparedGroup struct {
 	referenceCount int
 	blockEffects   *Effects
 	isEmpty        bool
-	// prefetch waits for the loads of startPrefetch.
-	prefetch sync.WaitGroup
+	// prefetch waits for the loads of startPrefetch. isPrefetched then means that they have all succeeded.
+	prefetch     sync.WaitGroup
+	isPrefetched bool
 }
 
 // IsLast reports whether g completes its block.
@@ -148,21 +150,27 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	}
 	g.dropUnchangedDocuments()
 	m.mutex.Lock()
-	if m.pending = append(m.pending, g); len(m.pending) > 1 {
-		g.startPrefetch(m.store)
+	if !m.store.IsResident() {
+		g.startPrefetch(m.store, slices.Clone(m.pending))
 	}
+	m.pending = append(m.pending, g)
 	m.mutex.Unlock()
 	return b.submit(g)
 }
 
-// startPrefetch starts to load the leaves that g changes. It is for a group that has to wait for the previous commit, during whose
-// hashing the disk would be idle. See journal/block-pipeline.md.
-func (g *PreparedGroup) startPrefetch(target *store.Store) {
+// startPrefetch starts to load the leaves that g changes, once the earlier groups, whose commits come first, have theirs. The disk then
+// works while those are hashed. See journal/block-pipeline.md.
+func (g *PreparedGroup) startPrefetch(target *store.Store, earlier []*PreparedGroup) {
 	var trees []store.ChangedKeys
 	for _, changes := range g.listChangedTrees() {
 		trees = append(trees, store.ChangedKeys{TreeName: changes.treeName, Keys: changes.keys, IsDeleted: changes.isDeleted})
 	}
-	g.prefetch.Go(func() { target.PrefetchChanges(trees) })
+	g.prefetch.Go(func() {
+		for _, previous := range earlier {
+			previous.prefetch.Wait()
+		}
+		g.isPrefetched = target.PrefetchChanges(trees, math.MaxInt)
+	})
 }
 
 // acquirePending returns the last submitted group with a new reference, or nil if it is committed.
@@ -195,7 +203,6 @@ func (m *Machine) takeWorkspace(c *catalog.Catalog) *workspace {
 // Commit hashes the changes of g, and returns the store's new snapshot. That is the state after a block, and
 // the effects are not nil, only if g IsLast.
 func (m *Machine) Commit(g *PreparedGroup) (*store.Snapshot, *Effects, error) {
-	g.prefetch.Wait()
 	changesCatalog := g.nextCatalog != m.committedCatalog
 	if changesCatalog {
 		m.store.SetFingerprinter(nil)

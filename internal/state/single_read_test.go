@@ -30,7 +30,7 @@ func (f *fixture) reopenOnDisk(t *testing.T) *readCounts {
 			counts.total.Add(1)
 			if stack := debug.Stack(); bytes.Contains(stack, []byte(".Tree.Get(")) || bytes.Contains(stack, []byte(".Tree.ScanFrom(")) {
 				counts.single.Add(1)
-			} else if bytes.Contains(stack, []byte(".PrefetchChanges.")) {
+			} else if bytes.Contains(stack, []byte(".prefetchChanges.")) {
 				counts.prefetched.Add(1)
 			}
 		}
@@ -96,23 +96,18 @@ func TestReferrersUnderTheOverlayAreReadInBatches(t *testing.T) {
 	counts.expectBatchedReads(t, func() { f.prepareBlock(signPosts("-y")) })
 }
 
-func TestOnlyAGroupThatWaitsForACommitLoadsItsLeavesEarly(t *testing.T) {
+func TestGroupLoadsItsLeavesBeforeItsCommit(t *testing.T) {
 	t.Parallel()
-	for _, blockCount := range []int{1, 2} {
-		f := newDefaultFixture(t)
-		f.executeBlock(f.signWrite("ann", f.newPut("posts", newPost("stored", "ann"))))
-		counts := f.reopenOnDisk(t)
-		for index := range blockCount {
-			f.height++
-			input := state.Input{Height: f.height, Timestamp: f.timestamp, Rules: state.CurrentRulesVersion, SkipsJobs: true}
-			input.Writes = []*write.Signed{f.signWrite("ann", f.newPut("posts", newPost(fmt.Sprint("post", index), "ann")))}
-			if err := f.machine.Prepare(input, func(*state.PreparedGroup) error { return nil }); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if f.machine.Close(); (counts.prefetched.Load() > 0) != (blockCount > 1) {
-			t.Errorf("%d uncommitted blocks prefetched %d leaves, expected some only for the second", blockCount, counts.prefetched.Load())
-		}
+	f := newDefaultFixture(t)
+	f.executeBlock(f.signWrite("ann", f.newPut("posts", newPost("stored", "ann"))))
+	counts := f.reopenOnDisk(t)
+	input := state.Input{Height: f.height + 1, Timestamp: f.timestamp + 1, Rules: state.CurrentRulesVersion, SkipsJobs: true}
+	input.Writes = []*write.Signed{f.signWrite("ann", f.newPut("posts", newPost("added", "ann")))}
+	if err := f.machine.Prepare(input, func(*state.PreparedGroup) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	if f.machine.Close(); counts.prefetched.Load() == 0 {
+		t.Error("an uncommitted block prefetched 0 leaves, expected at least 1")
 	}
 }
 

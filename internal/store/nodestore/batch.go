@@ -36,6 +36,8 @@ type BatchTree struct {
 	*changeBuffers
 	// err is the first invalid call, which Commit reports.
 	err error
+	// skipsPrefetch is set by SkipPrefetch.
+	skipsPrefetch bool
 	// result is that of the commit.
 	result treeResult
 }
@@ -125,6 +127,9 @@ func (t *BatchTree) DeleteRange(r trie.Range) error {
 	})
 }
 
+// SkipPrefetch declares that Store.PrefetchChanges has loaded the leaves of the changes. The commit still loads any that it misses.
+func (t *BatchTree) SkipPrefetch() { t.skipsPrefetch = true }
+
 // Commit hashes the changes, with the trees in parallel, and makes the result the latest snapshot.
 // After an error the store is unchanged. The batch must not be used again.
 func (b *Batch) Commit() (*Snapshot, error) {
@@ -133,7 +138,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
 	if !s.IsResident() {
-		s.PrefetchChanges(b.listKeys()) // Before it takes writerMutex, for which the evictor would wait.
+		s.prefetchChanges(b.listKeys(), math.MaxInt, executionRead) // Before it takes writerMutex, for which the evictor would wait.
 	}
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
@@ -156,9 +161,12 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	return s.publish(b.base, trees), nil
 }
 
-// listKeys returns the argument of Store.PrefetchChanges for b.
+// listKeys returns the keys of b that still need a prefetch.
 func (b *Batch) listKeys() (trees []engine.ChangedKeys) {
 	for _, tree := range b.trees {
+		if tree.skipsPrefetch {
+			continue
+		}
 		tree.keys = tree.keys[:0]
 		for index := range tree.changes {
 			tree.keys = append(tree.keys, tree.changes[index].Key)

@@ -1,29 +1,32 @@
 package nodestore
 
 import (
-	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 )
 
 // PrefetchChanges loads what a commit of trees to the latest snapshot needs. It may run beside an earlier commit. It leaves errors to
-// the commit, and also the leaves beyond an eighth of the cache, for whose next versions that reserves memory.
-func (s *Store) PrefetchChanges(trees []engine.ChangedKeys) {
-	if s.IsResident() {
-		return
-	}
+// the commit, and also the leaves beyond maxBytes or an eighth of the cache, for whose next versions that reserves memory. It reports
+// whether it has loaded all.
+func (s *Store) PrefetchChanges(trees []engine.ChangedKeys, maxBytes int) (isComplete bool) {
+	return s.prefetchChanges(trees, maxBytes, prefetchRead)
+}
+
+func (s *Store) prefetchChanges(trees []engine.ChangedKeys, maxBytes int, purpose readPurpose) (isComplete bool) {
 	latest, pin, err := s.pinLatest()
 	if err != nil {
-		return
+		return false
 	}
 	defer pin.Release()
 	var budgetBytes atomic.Int64
-	budgetBytes.Store(s.cache.limitBytes / 8)
-	var group sync.WaitGroup
+	budgetBytes.Store(min(int64(maxBytes), s.cache.limitBytes/8))
+	var group errgroup.Group
 	for _, tree := range trees {
-		group.Go(func() {
-			reader, source := Tree{snapshot: latest, state: latest.trees[tree.TreeName], purpose: prefetchRead}.open()
+		group.Go(func() error {
+			reader, source := Tree{snapshot: latest, state: latest.trees[tree.TreeName], purpose: purpose}.open()
 			defer source.release()
 			source.requiresCache = true
 			source.budgetBytes = &budgetBytes
@@ -33,8 +36,8 @@ func (s *Store) PrefetchChanges(trees []engine.ChangedKeys) {
 					source.deletedKeys[string(key)] = true
 				}
 			}
-			_ = reader.Prefetch(tree.Keys)
+			return reader.Prefetch(tree.Keys)
 		})
 	}
-	group.Wait()
+	return group.Wait() == nil
 }

@@ -29,7 +29,7 @@ const (
 	sliceRead
 	// executionRead precedes a commit that is likely to need the same leaf, so it may take the memory that is meant to be free.
 	executionRead
-	// prefetchRead is executionRead for Batch.prefetchLeaves. Its many reads must not delay the dependent ones of the next execution.
+	// prefetchRead is executionRead for Store.PrefetchChanges. Its many reads must not delay the dependent ones of an execution or a commit.
 	prefetchRead
 	queryRead
 	// lookupRead is queryRead without its priority at the disk, for the admission of writes.
@@ -95,7 +95,7 @@ func (s *source) getReaders() *engine.ReaderPool {
 	switch {
 	case s.snapshot.view != nil:
 		return store.viewReaders
-	case s.purpose == executionRead:
+	case s.purpose == executionRead || s.purpose == commitRead:
 		return store.executionReaders
 	case s.purpose == lookupRead:
 		return store.lookupReaders
