@@ -172,7 +172,7 @@ The last row has only the replicas' counters, because I ended the cluster before
 
 Twelve replicas fell behind and served under 500 feeds/s, so the fastest half served 3,900 each. Over a quarter lagged, so the pace came back in most samples, and the rate swung between 7,200 and 12,200.
 
-**The early load was dropped.** It loads a waiting block's accounts, named documents and liked posts in the signature stage ([patch](prototypes/early-named-loads.patch)). These are medians of the replicas that lost under a core:
+**The early load was dropped.** It loads a waiting block's accounts, named documents and liked posts in the signature stage, and [came back later](block-pipeline.md#loading-ahead-of-both-stages). These are medians of the replicas that lost under a core:
 
 | Without; with | Replicas | Execution busy, % | Commit busy, % | Feeds/s |
 |---|--:|--:|--:|--:|

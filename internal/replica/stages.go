@@ -21,7 +21,7 @@ const (
 	maxUnpreparedCount = 4
 )
 
-// checkedBlock is a committed block whose signatures have been checked.
+// checkedBlock is a committed block whose signatures have been checked. If it has to wait for execution, its named documents are loaded too.
 type checkedBlock struct {
 	consensus.Block
 	content   *state.Block
@@ -86,6 +86,12 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		checked.checkTime = time.Since(start)
 		p.replica.metrics.verificationSeconds.Observe(checked.checkTime.Seconds())
 		gate.waitForPreload(ctx, p, &checked)
+		// A block that no earlier one delays would gain nothing from searching its keys twice.
+		if len(p.unprepared) > 1 {
+			start = time.Now()
+			p.machine.PrefetchNamedDocuments(checked.writes, content.GetAllowance())
+			checked.checkTime += time.Since(start)
+		}
 		if !sendUnlessDone(ctx, output, checked) {
 			return nil
 		}
