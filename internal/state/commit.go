@@ -51,7 +51,7 @@ func (g *PreparedGroup) commit(target *store.Store) error {
 	if writers.Wait(); e.err != nil {
 		return e.err
 	}
-	if g.prefetch.Wait(); g.isPrefetched {
+	if g.prefetch.Wait(); g.isPrefetched && !target.IsCongested() {
 		for _, changes := range changedTrees {
 			batch.Tree(changes.treeName, changes.kind).SkipPrefetch()
 		}

@@ -19,7 +19,7 @@ type namedKeys struct {
 // busy while earlier blocks compute. Like an execution, it loads at most one byte for each tick of the block's allowance.
 // It changes no result, and may run beside Prepare and Commit. See journal/block-pipeline.md.
 func (m *Machine) PrefetchNamedDocuments(writes []*write.Signed, allowance work.Units) {
-	if m.store.IsResident() {
+	if m.store.IsResident() || m.store.IsCongested() {
 		return
 	}
 	m.mutex.Lock()

@@ -15,6 +15,9 @@ func (s *Store) PrefetchChanges(trees []engine.ChangedKeys, maxBytes int) (isCom
 	return s.prefetchChanges(trees, maxBytes, prefetchRead)
 }
 
+// IsCongested reports whether the cache is so short of memory that a prefetched leaf may be evicted before its use.
+func (s *Store) IsCongested() bool { return s.cache.isCongested() }
+
 func (s *Store) prefetchChanges(trees []engine.ChangedKeys, maxBytes int, purpose readPurpose) (isComplete bool) {
 	latest, pin, err := s.pinLatest()
 	if err != nil {
