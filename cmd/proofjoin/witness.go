@@ -113,7 +113,12 @@ func (f *witnessFlags) checkFlags() error {
 	if f.interval <= 0 {
 		return fmt.Errorf("--interval is %v, expected more than 0", f.interval)
 	}
-	if f.evidencePath == "" || filepath.Clean(f.statePath) == filepath.Clean(f.evidencePath) {
+	statePath, stateErr := filepath.Abs(f.statePath)
+	evidencePath, evidenceErr := filepath.Abs(f.evidencePath)
+	if err := errors.Join(stateErr, evidenceErr); err != nil {
+		return err
+	}
+	if f.evidencePath == "" || statePath == evidencePath {
 		return fmt.Errorf("--evidence is %q, expected the path of a file other than --state", f.evidencePath)
 	}
 	if _, err := os.Lstat(f.evidencePath); err == nil {

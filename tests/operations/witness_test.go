@@ -249,6 +249,9 @@ func TestRestartedWitnessFindsARollbackOfAllVoters(t *testing.T) {
 	}
 	f.startReplicas(0, 1, 2)
 	w := f.newWitness()
+	absolutePath, err := filepath.Abs("evidence.json")
+	requireNoError(t, err)
+	requireCommandError(t, "other than --state", "witness", "--cluster", f.ManifestPath(), "--once", "--state", absolutePath)
 	w.start()
 	w.waitForProgress()
 	w.stop()

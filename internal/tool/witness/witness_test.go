@@ -223,6 +223,21 @@ func TestForkIsFoundAcrossEpochs(t *testing.T) {
 	}
 }
 
+func TestEvidenceIsValidWithTheVotersOfALaterEpoch(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t, 10).changeVoters(2).changeVoters(3)
+	other := h.fork().addBlocks(5)
+	_, err := newWitness(1, &mockReplica{history: h.addBlocks(9)}, &mockReplica{history: other}).Poll(t.Context())
+	fork, isFork := errors.AsType[*witness.ForkError](err)
+	if !isFork {
+		t.Fatalf("the error is %v, expected a fork", err)
+	}
+	for _, voters := range h.voters {
+		_, err := fork.Evidence.Verify(certificate.ClusterID{}, voters.Set)
+		requireSuccess(t, err)
+	}
+}
+
 func TestWithheldHeadersAreAGapUntilTheOtherSidePasses(t *testing.T) {
 	t.Parallel()
 	h := newHistory(t, 10)
