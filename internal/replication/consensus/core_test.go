@@ -193,6 +193,39 @@ func TestCandidateNeedsADurableTerm(t *testing.T) {
 	s.requireSent(kindAppend, true)
 }
 
+func TestEarlierWriteReleasesNoVote(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.isDiskBlocked = true
+	s.receive(message{kind: kindAppend, term: 2, entry: genesisEntry, entries: []*raftpb.Entry{makeBlockEntry(0)}}, 1)
+	s.receive(message{kind: kindTimeoutNow, term: 2}, 1)
+	s.requireSent(kindVote, true)
+	s.receive(message{kind: kindVoteResponse, term: 3, entry: entryID{Term: 2, Index: 2}, rejectHint: 2}, 1, 2, 3)
+	requireNoError(t, s.log.Write(*s.blockedWrite))
+	s.blockedWrite = nil
+	s.core.FinishWrite(s.now)
+	s.flush()
+	s.requireSent(kindAppend, false)
+	s.isDiskBlocked = false
+	s.flush()
+	s.requireSent(kindAppend, true)
+}
+
+func TestReplicaWithoutALogHearsALeaderUntilTheTimeout(t *testing.T) {
+	log, err := raftlog.Open(vfs.NewMem(), testDirectory)
+	requireNoError(t, err)
+	s := &scriptedCore{t: t, log: log}
+	s.core, err = NewCore(CoreConfig{Random: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler)}, log, s.now)
+	requireNoError(t, err)
+	before := s.core.GetStatus().HearsLeader
+	s.receive(message{kind: kindHeartbeat, term: 2}, 1)
+	during := s.core.GetStatus().HearsLeader
+	s.advanceTime(time.Second)
+	if after := s.core.GetStatus().HearsLeader; before || !during || after {
+		t.Errorf("HearsLeader is %t before a heartbeat, %t at it and %t a second later, expected it only at the heartbeat", before, during, after)
+	}
+}
+
 func TestNewLeaderSendsAVoterWhatItsLogLacks(t *testing.T) {
 	s := startScriptedCore(t)
 	s.finishCheck(1, genesisEntry)
