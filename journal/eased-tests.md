@@ -35,3 +35,8 @@ Someone who wrote none of them read each changed, ported or deleted test of `tes
 | ed1864e: the known issue of a killed restore | Replaced by a stop before each operation |
 | 8c62d13, 56af75c, b72f37d: the injector states layouts, orders and revisions | As strict. The retries of an outdated revision stay within the change's timeout |
 | 2145d99: the tests of the admin address and of HAProxy moved | As strict or stricter, but the rolling restart now runs only on Linux. The known issue of busy connections became a limit for clients behind one NAT, which no test shows |
+
+## Known issues that had new seeds
+
+Five tests of known issues had changed to other seeds when theirs began to pass. Every seed that a release or 8fc98aa had in them now runs with its original limit, and [asserts the promise](failover-writes.md).
+Only seed 47 of the loaded partition remains a known issue.

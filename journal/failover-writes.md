@@ -23,6 +23,12 @@ The first two rows were not measured apart in this code.
 | A replaced leader, with writes of 0.5 to 1 s | 4.84 s, 9.07 s, 282 of 300 | 1.51 s, 4.52 s, 4 of 300 |
 | The same, with 400 to 800 ms | | 1.17 s, 2.00 s, 0 of 300 |
 | `busy_minority` | 1.13 s, 3.12 s, 1 of 300 | 1.09 s, 2.55 s, 0 of 3,500 |
+| `slow_leader` | 1.80 s, 2.48 s, 0 of 300; earlier 3 of 5,500 | 1.81 s, 2.85 s, 0 of 3,000 |
+| `bare_quorum_after_slow_links` | 2.37 s, 3.02 s, 1 of 300; earlier 4 of 1,000 | 2.10 s, 3.03 s, 1 of 1,000 |
+| `gradual_partition` | 1.41 s, 3.05 s, 3 of 300 | 1.41 s, 3.58 s, 1 of 300 |
+| The loaded partition | Earlier 2 of 100 | 2.28 s, 3.18 s, 2 of 60 |
+
+The gain of `slow_leader` is within chance, and the two partitions have none. The 3,500 runs of `busy_minority` precede the last row of the changes.
 
 ## Not kept
 
@@ -33,6 +39,8 @@ The first two rows were not measured apart in this code.
 | The record of signed headers is written together with the block | Not built. The header is known only after the commit and the execution |
 
 ## Still open
+
+Seed 91 of the bare quorum has a certificate of an earlier block after 2.1 s, and a majority serves one of the new leader after 3.025 s.
 
 A loaded partition that spreads over 3.6 s. In seed 47, the old leader commits a few blocks whenever a route returns, and no certificate forms for 3.18 s.
 In seed 28, the quorum has no complete routes until 0.5 s after the last machine has applied the partition, which is 2.7 s after the block's proposal.

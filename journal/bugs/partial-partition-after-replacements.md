@@ -15,3 +15,21 @@
 | The same: a voter of the majority serves no new block for over 3 s | 12 of 100 | 0 of 60 |
 
 **Test.** `TestPartialPartitionAfterReplacementsKeepsTheTimeLimits`.
+
+## Larger grids had the same hole
+
+A relay that was cut off from the rest of its row stayed the route into that row, because it still answered the sender. Up to 144 replicas, the sender now opens an extra link to such a receiver (`TestRelayThatIsCutOffFromItsRowIsBypassed`).
+
+**Not kept:** a detour through any peer with a link to the receiver. A peer whose link is an extra one routes by row, probably back to the sender, and the median failover to a bare quorum rose from 2.4 to 3.1 s.
+
+| Of 200 simulated partial partitions, over 3 s to a certificate or a read | Before | After |
+|---|--:|--:|
+| 10 or 12 voters without gaps, and 10 after 15 replacements | 0 of 60 each | 0 each |
+| 12 voters after 200 replacements | 3, up to the partition's end | 1, with 4.0 s (seed 97, not traced to its route) |
+
+**Still open.** Above 8 replicas, a voter can lack a route from a leader in its own row, because a bypass must be in that row too. The others go on without it.
+
+## The run's three other misses
+
+`pause-all`, `kill/heavy-displacing-writes` and `heavy-slow-downloads/partition-inbound` took 3.3 to 4.2 s to a read, while other clusters shared the machine. The voters were 4, 7, 9 and 10, two rows without a common column.
+That alone does not explain them: with those indexes, 200 simulated runs of a pause of all, of a crash and of an inbound partition took at most 0.9, 1.1 and 1.5 s, before and after the fix. The simulation has no CPU cost.
