@@ -226,7 +226,9 @@ func (s *server) appendQueryProof(destination []byte, e *exchange, proven *read,
 func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Root, plan *query.Plan) ([]byte, error) {
 	var schemaParts trie.PartMask
 	if proven.SchemaHash != root.Schema.Hash {
-		schemaParts = trie.AllParts
+		if schemaParts = trie.AllParts; plan != nil {
+			schemaParts = 1 // No query needs the declared schema, which can be over twice as large as the public one.
+		}
 	}
 	err := e.prover.Include(schema.Tree, schemaKeys, schemaParts)
 	switch {

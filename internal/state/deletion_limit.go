@@ -18,10 +18,12 @@ const (
 )
 
 // CheckDeletionWork fails if next lets the deletion of one document exceed MaxDeletionBytes. previous is nil, or
-// the schema that next replaces. A collection that exceeds the limit there is exempt, so that its schema can still change.
+// the schema that next replaces. A collection that exceeds the limit there is exempt, so that its schema can still change,
+// unless next gives it an expiry, whose step deletes one document however large that work is.
 func CheckDeletionWork(previous, next *schema.Schema) error {
 	for _, c := range next.Collections {
-		if previous != nil {
+		hasExpiry := slices.ContainsFunc(c.Indexes, func(index *schema.Index) bool { return index.ExpireAfter != nil })
+		if previous != nil && !hasExpiry {
 			if stored, err := previous.FindCollection(c.Name); err == nil && GetMaxDeletionBytes(stored) > MaxDeletionBytes {
 				continue
 			}

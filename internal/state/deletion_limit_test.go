@@ -79,6 +79,17 @@ func TestSchemaThatAllowsAHugeDeletionIsRefused(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	expiring := huge.CopyDefinition()
+	for number := range expiring.Collections {
+		c := &expiring.Collections[number]
+		c.Fields = append(c.Fields, schema.FieldDefinition{Name: "ends_at", Type: "timestamp", Optional: true})
+		c.Indexes = append(c.Indexes, schema.IndexDefinition{Name: "by_end", Fields: []string{"ends_at"}, Sparse: true, ExpireAfterSeconds: new(int64(0))})
+	}
+	if next, err := schema.Compile(expiring); err != nil {
+		t.Fatal(err)
+	} else if err := state.CheckDeletionWork(huge, next); !errors.Is(err, schema.ErrInvalidSchema) {
+		t.Errorf("the error for an expiry under pin_limit 256 is %v, expected ErrInvalidSchema", err)
+	}
 	f := newFixture(t, schematest.Parse(t, socialschema.JSON), state.Options{})
 	extended := f.machine.GetSchema().CopyDefinition()
 	extended.Collections = append(extended.Collections, huge.CopyDefinition().Collections...)

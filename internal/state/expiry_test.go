@@ -66,6 +66,10 @@ func TestExpiryDeletesExactlyTheDocumentsUpToTheBlockTime(t *testing.T) {
 	f.expectChanges(changes.Request{After: after}, `delete posts "old\x00"`, `delete posts "due\x00"`)
 	f.expectPostCount(3)
 	f.expectStatus(write.KeyDeleted, "ann", newEndingPut("due", nil))
+	f.finishJobs()
+	if f.executeBlock().HasJobs {
+		t.Error("a job has started, expected none until a document has been expired for 2 s")
+	}
 	f.advanceTime(2 * time.Second)
 	f.expectPostCount(2)
 	if f.executeBlock().HasJobs {
@@ -98,7 +102,10 @@ func TestExpiryThroughSchemaChanges(t *testing.T) {
 	f.expectPostCount(remainingCount)
 
 	setExpiry(`, "expire_after_seconds": 60, "countable": true`) // The index is rebuilt first.
-	f.finishJobs()
+	for len(f.loadCatalog().ListTasks()) > 0 {
+		f.executeBlock()
+		f.expectPostCount(remainingCount)
+	}
 	f.advanceTime(0)
 	f.expectPostCount(0)
 

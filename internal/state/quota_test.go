@@ -1,9 +1,12 @@
 package state_test
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -154,6 +157,58 @@ func TestRateQuotaAdmitsItsOperationsInEachWindow(t *testing.T) {
 	if f.executeBlock(); f.countLeaves("$rates") != 0 {
 		t.Errorf("found %d counters after their windows, expected none", f.countLeaves("$rates"))
 	}
+}
+
+// getWindowEnd returns the last timestamp of a window of the quota of posts, as docs/spec/write.md defines it.
+func getWindowEnd(account string, periodSeconds uint32, timestamp int64) int64 {
+	hash, period := sha256.Sum256(append(binary.BigEndian.AppendUint32([]byte("posts\x00"), periodSeconds), account...)), int64(periodSeconds)*1e6
+	offset := int64(binary.BigEndian.Uint64(hash[:]) % uint64(period))
+	return ((timestamp+offset)/period+1)*period - offset - 1
+}
+
+// Blocks have the last and the first timestamp of a window, and defer writes whose operations they had counted.
+func TestRateQuotaEqualsItsModelAtWindowEndsAndUnderDeferral(t *testing.T) {
+	t.Parallel()
+	const quota, maxOperations, periodSeconds, freeCount = `"max_operations": 4, "period_seconds": 2, "free_per_block": 1`, 4, 2, 1
+	type window struct {
+		account string
+		end     int64
+	}
+	options, accounts := state.Options{SharedAllowance: 20}, []string{"ann", "bob"}
+	f, random, counts, statusCounts := newQuotaFixture(t, quota, options), rand.New(rand.NewPCG(2, 2)), map[window]int{}, map[write.Status]int{}
+	var blocks []recordedBlock
+	f.meterAtRandom(0, &blocks)
+	for range 200 {
+		if random.IntN(3) > 0 {
+			// executeBlock adds blockInterval.
+			f.timestamp = getWindowEnd(*drawElement(random, accounts), periodSeconds, f.timestamp) + random.Int64N(4)/3 - blockInterval.Microseconds()
+		}
+		writes := make([]*write.Signed, random.IntN(6))
+		for index := range writes {
+			account := *drawElement(random, accounts)
+			writes[index] = f.signWrite(account, slices.Repeat([]write.Operation{f.newSizedPut(account, account, 30+random.IntN(90))}, 1+random.IntN(3))...)
+		}
+		usedFreeCounts := map[string]int{}
+		for index, outcome := range f.executeBlock(writes...).Outcomes {
+			account, operationCount, expected := writes[index].Account, len(writes[index].Operations), write.RateQuotaExceeded
+			if statusCounts[outcome.Result.Status]++; outcome.Result.Status == write.Pending {
+				continue
+			}
+			current, uncounted := window{account, getWindowEnd(account, periodSeconds, f.timestamp)}, min(operationCount, freeCount-usedFreeCounts[account])
+			if counts[current]+operationCount-uncounted <= maxOperations {
+				expected = write.Applied
+				counts[current] += operationCount - uncounted
+				usedFreeCounts[account] += uncounted
+			}
+			if outcome.Result.Status != expected {
+				t.Fatalf("write %d at height %d has status %v, expected %v", index, f.height, outcome.Result.Status, expected)
+			}
+		}
+	}
+	if min(statusCounts[write.Applied], statusCounts[write.RateQuotaExceeded], statusCounts[write.Pending]) < 20 {
+		t.Errorf("the counts by status are %v, expected at least 20 applied, rejected and deferred writes", statusCounts)
+	}
+	newQuotaFixture(t, quota, options).replayOverlapped(blocks, true)
 }
 
 func TestFreeOperationsChangeNoCounter(t *testing.T) {

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/transfer"
 	"github.com/proofjoin/proofjoin/social"
+	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 func TestBundledSchemaLimitsTheRateOfAnAccount(t *testing.T) {
@@ -32,6 +34,18 @@ func TestBundledSchemaLimitsTheRateOfAnAccount(t *testing.T) {
 	}
 	f.mustWrite(ann, puts[0])
 	f.mustWrite(f.admin, puts...)
+}
+
+func TestFirstResponseOmitsTheDeclaredSchema(t *testing.T) {
+	t.Parallel()
+	public, err := catalog.ParsePublic([]byte(socialschema.JSON))
+	requireNoError(t, err)
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	result, err := f.session.Query(t.Context(), proofjoin.From("posts").Build())
+	requireNoError(t, err)
+	if extraBytes := result.ResponseBytes - len(public.JSON); extraBytes < 0 || extraBytes > 1000 {
+		t.Errorf("the response has %d bytes, expected the %d of the public schema and at most 1000 more", result.ResponseBytes, len(public.JSON))
+	}
 }
 
 func TestStorageQuotaHoldsAfterBothImports(t *testing.T) {

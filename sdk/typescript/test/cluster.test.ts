@@ -112,6 +112,13 @@ function dropWrites(isDelivered: boolean): Fetch {
   };
 }
 
+test("the first response omits the bundled schema if it is the expected one", async () => {
+  const expectedSchema = await adminSession.fetchSchema();
+  assert.match(expectedSchema, /"quota"/);
+  const { responseBytes } = await openClient({ expectedSchema }).createSession().query(selectProfile("nobody"));
+  assert.ok(responseBytes < 1000, `the response has ${responseBytes} bytes, expected under 1000`);
+});
+
 test("proofBytes is not negative for documents with equal bodies", async () => {
   await addCollection("equal_bodies", { text: "string" });
   const text = "x".repeat(10_000);

@@ -4,7 +4,7 @@ import { hasErrorCode, IndexNotReadyError, ProofjoinError, rejectProof } from ".
 import { type Answer, executeQuery } from "../query/executor.js";
 import { Query } from "../query/query.js";
 import { decodeAnswer, type DecodedAnswer } from "../query/result.js";
-import { type Catalog, compileDeclared, decodeCatalog, isCatalogWithheld, removeRevision } from "../verifier/catalog.js";
+import { type Catalog, compileDeclared, decodeCatalog, isCatalogWithheld, removeRevisionAndQuotas } from "../verifier/catalog.js";
 import { type ChangeRequest, getMinHeight } from "../verifier/changes.js";
 import { type Proof, verifyProof } from "../verifier/proof.js";
 import { Schema } from "../verifier/schema.js";
@@ -106,7 +106,7 @@ export class QueryReader {
   constructor(private readonly connection: Connection) {
     this.proofs = new ProofCache(connection.limits.proofCacheBytes);
     const { expectedSchema } = connection.options;
-    const json = expectedSchema === undefined ? undefined : removeRevision(expectedSchema);
+    const json = expectedSchema === undefined ? undefined : removeRevisionAndQuotas(expectedSchema);
     try {
       this.expected = json === undefined ? undefined : new Schema(json, connection.crypto.sha256(encodeUtf8(json)));
     } catch (error) {

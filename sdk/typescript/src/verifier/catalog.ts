@@ -138,7 +138,7 @@ export function withRevision(schemaJson: string, revision: string): string {
     : schemaJson.replace("{", () => `{${member},`);
 }
 
-/** Returns the declared text of a result of `fetchSchema`. */
-export function removeRevision(schemaJson: string): string {
-  return schemaJson.replace(/^\{"revision":"[^"]*",/, "{");
+/** Returns a result of `fetchSchema`, which is canonical, without its revision and the quotas that the bundled schema has. No proof's schema has either. */
+export function removeRevisionAndQuotas(schemaJson: string): string {
+  return schemaJson.replace(/^\{"revision":"[^"]*",/, "{").replace(/,"quota":\{[^{}]*\}/g, "");
 }
