@@ -29,6 +29,15 @@ This is one run on tmpfs, on 19 vCPUs with a load average of about 90 from other
 
 Each call waits for a certificate. `check` passed afterwards. An expiry under the main job's write load, or with data on a disk, was not measured.
 
+A review made these runs on tmpfs, on the same 19 vCPUs with a load average of 100 to 150. The first three had one replica and `social.json` at scale 0.02.
+
+| Run | Result |
+|---|---|
+| 3,000 writes/s and no expiry, twice | Write p50 117 and 123 ms, p99 205 and 212 ms |
+| The same while 50 documents expire each second, alternately with those | p50 127 and 116 ms, p99 220 and 193 ms |
+| 2,000 writes/s, and an expiry declared on 500,000 documents with two entries each, twice | 14 s each. Write p99 167 and 187 ms over 25 s, without a refusal |
+| Four replicas of `examples/community` with short expiries on posts, likes and users and with both quotas, for 70 s. They had three schema changes, two account deletions, an emptied disk, and kills of one and of all replicas | Of 11,133 posts, none expired before its last applied extension. The delay was 0.2 s at the median and at most 3.1 s. The change stream gave the keys of the export, and `check` passed, also after a restore and a bulk load |
+
 ## Earlier releases
 
 The second text of the declared schema, which [quotas](quotas.md#earlier-releases) introduced, now omits every key of rules version 4. So the commands of 57db603 also write to a cluster of

@@ -40,6 +40,12 @@ These were compared by reasoning:
 | The owner's name as the key | Its hash | A takedown would have to purge the tree |
 | One rejection or two | Two | An outbox must keep an entry above the rate. It must give up one above the stored bytes, or the deletion behind it would never run |
 
+## Review
+
+One run each of the same benchmark at scale 0.001, with and without the bundled quotas, had 59.21 and 59.08 units for each write, and 6.21 and 6.08 loads, which is within their variation.
+The review found that [first responses had grown](bugs/first-response-carried-the-declared-schema.md). The tests also passed with a window that ended a microsecond early, with a counter that was pruned
+a microsecond early, and without the offsets. `TestRateQuotaEqualsItsModelAtWindowEndsAndUnderDeferral` fails for each. No test notices a wrong payer or price of a counter, which can only defer a write.
+
 ## Earlier releases
 
 The commands of 57db603 parse the declared schema before each write, and refuse an unknown key. With a quota in the bundled schema, `put` and `import` would have failed on every new

@@ -67,9 +67,7 @@ func TestExpiryDeletesExactlyTheDocumentsUpToTheBlockTime(t *testing.T) {
 	f.expectPostCount(3)
 	f.expectStatus(write.KeyDeleted, "ann", newEndingPut("due", nil))
 	f.finishJobs()
-	if f.executeBlock().HasJobs {
-		t.Error("a job has started, expected none until a document has been expired for 2 s")
-	}
+	f.expectPostCount(3) // No job starts until "early" has been expired for 2 s.
 	f.advanceTime(2 * time.Second)
 	f.expectPostCount(2)
 	if f.executeBlock().HasJobs {

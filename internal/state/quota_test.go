@@ -14,6 +14,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/state/bulkload"
 	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 )
 
@@ -104,6 +105,10 @@ func TestStorageQuotaThroughSchemaChangesTakedownsAndDeletions(t *testing.T) {
 	f := newQuotaFixture(t, "", state.Options{MaxBlockWork: 300})
 	setQuota := func(ownerField, quota string) {
 		f.expectStatus(write.Applied, "admin", f.newSetSchemaText(formatQuotaSchema(ownerField, quota)))
+		// The counters are incomplete until the task ends, which is no inconsistency.
+		if _, err := bulkload.Check(t.Context(), t.TempDir(), f.loadCatalog(), f.store.Latest(), bulkload.Options{SortBufferBytes: 64 << 10}); err != nil {
+			t.Fatal(err)
+		}
 		f.finishJobs()
 		f.checkRoot()
 	}
