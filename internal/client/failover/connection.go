@@ -68,20 +68,23 @@ func (e *exchange) getSocket() net.Conn {
 
 func (e *exchange) recordWrittenHeaders() {
 	e.hasWrittenHeaders.Store(true)
-	if deadline := &e.target.blockedDeadline; deadline.Load() != 0 {
-		deadline.Store(0)
-	}
+	e.target.unblockTime.Store(int64(e.pool.readClock()))
 }
 
 // closeIfBlocked ends an HTTP/2 connection whose send buffer stays full. net/http gives it to every new request, even to one
 // that would be its last. A slow upload lets headers pass between its frames.
 func (e *exchange) closeIfBlocked(now instant) {
-	socket, deadline := e.getSocket(), &e.target.blockedDeadline
+	socket, target := e.getSocket(), e.target
 	if socket == nil || e.hasWrittenHeaders.Load() || e.hasEnded.Load() {
 		return
 	}
-	deadline.CompareAndSwap(0, int64(max(e.start+minBlockedTimeout, e.transferDeadline)))
-	if current := deadline.Load(); current != 0 && now >= instant(current) && deadline.CompareAndSwap(current, 0) {
+	// The request may have waited since before unblockTime: net/http moves those of a closed connection to the next one.
+	if unblockTime := instant(target.unblockTime.Load()); target.blockTime <= unblockTime {
+		target.blockTime = max(e.start, unblockTime+1)
+		target.blockedDeadline = target.blockTime + max(minBlockedTimeout, e.transferDeadline-e.start)
+	}
+	if now >= target.blockedDeadline {
+		target.unblockTime.Store(int64(now))
 		go func() { _ = socket.Close() }() // Close waits for the blocked write, and the caller holds Pool.mutex.
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -157,6 +158,46 @@ func (c *droppableConnection) Write(data []byte) (int, error) {
 	return 0, net.ErrClosed
 }
 
+// reconnectingTransport moves the requests to second once first is closed, as net/http does. There they take turns to write their headers.
+type reconnectingTransport struct {
+	first, second net.Conn
+	writeSlot     chan struct{}
+}
+
+func (r *reconnectingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	trace := httptrace.ContextClientTrace(request.Context())
+	trace.GotConn(httptrace.GotConnInfo{Conn: r.first})
+	_, _ = r.first.Read(make([]byte, 1))
+	trace.GotConn(httptrace.GotConnInfo{Conn: r.second})
+	r.writeSlot <- struct{}{}
+	defer func() { <-r.writeSlot }()
+	select {
+	case <-time.After(1200 * time.Millisecond):
+	case <-request.Context().Done():
+		return nil, request.Context().Err()
+	}
+	trace.WroteHeaders()
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader("valid"))}, nil
+}
+
+func TestRequestsOfABlockedConnectionSpareItsReplacement(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		transport := &reconnectingTransport{writeSlot: make(chan struct{}, 1)}
+		transport.first, _ = net.Pipe()
+		transport.second, _ = net.Pipe()
+		defer transport.first.Close()
+		pool, err := newPool(t.Context(), failover.Config{Endpoints: []string{"http://r0"}, MaxInFlight: maxInFlight, Transport: transport})
+		if err != nil {
+			t.Fatal(err)
+		}
+		failureCount := offerBurst(t.Context(), pool, 3, 100)
+		if err := transport.second.SetDeadline(time.Time{}); failureCount > 0 || err != nil {
+			t.Errorf("%d calls failed, and the second connection has the error %v, expected neither", failureCount, err)
+		}
+	})
+}
+
 // slowConnection sends about 60 KB a second, and calls onWrite before each large write.
 type slowConnection struct {
 	net.Conn
@@ -230,12 +271,15 @@ func TestHTTP2ConnectionWithAFullSendBufferIsReplaced(t *testing.T) {
 	t.Cleanup(server.Close)
 	blocked, onBlock := context.WithCancel(t.Context())
 	defer onBlock()
-	connections, base := make(chan *droppableConnection, 16), server.Client().Transport.(*http.Transport)
+	connections, base := make(chan *droppableConnection, 1), server.Client().Transport.(*http.Transport)
 	base.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		socket, err := new(net.Dialer).DialContext(ctx, network, address)
 		connection := &droppableConnection{Conn: socket, freeBufferBytes: 30_000, onBlock: onBlock}
 		connection.closed, connection.onClose = context.WithCancel(t.Context())
-		connections <- connection
+		select {
+		case connections <- connection:
+		default: // Each waiting request dials, and the test needs only the first connection.
+		}
 		return connection, err
 	}
 	pool, err := newPool(t.Context(), failover.Config{Endpoints: []string{server.URL}, MaxInFlight: maxInFlight, Transport: base})

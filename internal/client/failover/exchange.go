@@ -29,8 +29,10 @@ type address struct {
 	// isRetiring makes the next request the last on its connection. That replaces an HTTP/2 connection, which a busy
 	// client never leaves idle, without ending its other streams.
 	isRetiring atomic.Bool
-	// blockedDeadline is the instant at which closeIfBlocked acts, or 0 if the last event was a write of headers.
-	blockedDeadline atomic.Int64
+	// unblockTime is the instant at which a request last wrote its headers, or closeIfBlocked closed a connection.
+	unblockTime atomic.Int64
+	// If blockTime is after unblockTime, headers have waited since then, and closeIfBlocked acts at blockedDeadline. Pool.mutex guards both.
+	blockTime, blockedDeadline instant
 }
 
 // exchange is the HTTP request of an attempt. Its goroutine sets the last four fields, and then hands it to the call.
