@@ -37,6 +37,7 @@ A review made these runs on tmpfs, on the same 19 vCPUs with a load average of 1
 | The same while 50 documents expire each second, alternately with those | p50 127 and 116 ms, p99 220 and 193 ms |
 | 2,000 writes/s, and an expiry declared on 500,000 documents with two entries each, twice | 14 s each. Write p99 167 and 187 ms over 25 s, without a refusal |
 | Four replicas of `examples/community` with short expiries on posts, likes and users and with both quotas, for 70 s. They had three schema changes, two account deletions, an emptied disk, and kills of one and of all replicas | Of 11,133 posts, none expired before its last applied extension. The delay was 0.2 s at the median and at most 3.1 s. The change stream gave the keys of the export, and `check` passed, also after a restore and a bulk load |
+| An export of 40,000 posts and tombstones while 2,000 posts expire each second, then `import` and `cluster init --import` of it | Both clusters ended with the same 10,000 posts and 30,000 tombstones |
 
 ## Earlier releases
 
