@@ -62,7 +62,7 @@ write p99 of 2.4 s for 7.1 s, at 4% more CPU a write. Three contended cores limi
 ## Keeping the disk busy
 
 With the node store, [a fleet](time-use.md) left its disks idle for 38% of the time. Execution's dependent rounds waited behind the large batches of the previous block's commit, and nothing but those rounds read while that commit hashed.
-Now execution's reads start before the other waiting ones, and a group that has to wait for the previous commit loads its leaves meanwhile. A group that need not wait does as before, so the second search costs CPU time only under a backlog.
+So execution's reads start before the other waiting ones, and a group that had to wait for the previous commit loaded its leaves meanwhile. Its commit then searched for them a second time.
 
 The measurement used a model of a slow disk: files in tmpfs, and a sleep in each batch for 0.5 ms after a queue that serves 30,000 reads/s. Two replicas with 16 million documents and 1,300 MiB ran at the same time, each with its own
 such disk, and were offered 14,000 writes/s and 1,250 feeds/s.
@@ -74,6 +74,69 @@ such disk, and were offered 14,000 writes/s and 1,250 feeds/s.
 
 That is 1 to 6%, and the disk is still idle for a quarter of the time. Execution is now the limit: a block of 700 writes takes 75 ms there, in about 12 rounds, of which the three pin paths take half.
 The second row did not make the blocks much larger, which was not traced. Not built: reading the first round of each pin path beside the liked posts, which I estimate at 5%.
+
+## Loading ahead of both stages
+
+[The fleet](time-use.md) then took 14,300 of 20,000 writes/s, with both stages 85% busy. In its traces the commit stage waited for leaves in 51% of the time, and for the trees' hashing in 23%. Of that wait, two thirds were in the commit's
+own search for leaves, which ran for a group that had not waited, and again for one that had. Execution waited for named documents and liked posts in 43% of the time, and for pins in 32%.
+
+Two changes give **10 to 16% more writes/s, and the disk is then the limit.** A deeper pipeline, a deeper queue and further priorities gave nothing beyond the noise. This gain alone would take the fleet to about 16,500 (an extrapolation), so the rest has to come from fewer reads.
+
+| Change | What it does |
+|---|---|
+| One search | Every group starts its loads when its execution ends, after those of the group before. The commit builds its batch meanwhile, and does not search again. It misses 0.02 leaves a write, in place of 0.01, and reads those with the priority of execution |
+| Named documents | While a block waits for execution, the signature stage loads its accounts, the documents that it names and the liked posts. Those are a quarter of the writes' reads, and the only ones that need no execution, so they fill the disk's idle time. The block's allowance bounds their bytes |
+
+### Method
+
+One replica on 9 cores of an otherwise idle 32-vCPU AMD EPYC guest has `large-app.json` at scale 0.02 in 2,400 MiB, and is offered 3,300 feeds/s and 32,000 writes/s. The ninth core stands for the intake of all writes, which a fleet shares.
+Separate runs differ by more than these changes. So one process switched between the variants every 3 s, forwards and backwards in turn, and the last 2.3 s of each turn count. A figure is the mean of 5 or 6 turns, from 28 s after the first write on.
+*The slow disk* also delays each batch by 0.5 ms after a queue that serves 65,000 reads/s. The disk is *underused* while fewer than 16 reads are in progress.
+
+| Writes/s | First run | Second run | The slow disk | `large-app-cold.json`, 1,500 feeds/s | Disk underused, in the four |
+|---|--:|--:|--:|--:|--:|
+| Before | 18,600 | 18,047 | 15,372 | 18,034 | 30, 27, 32, 22% |
+| One search | 19,181 | | 16,414 | | 28, 33% |
+| **And named documents (chosen)** | **20,493** | **20,854** | **17,844** | **20,889** | 20, 19, 27, 12% |
+| Those in a pool of their own, behind the commit's reads | 20,763 | 21,330 | 17,853 | | 17, 15, 22% |
+| That, and execution two blocks ahead of the commit | 20,153 | | 17,252 | | 15, 22% |
+| That, and spinning for the allocator's mutex | 20,161 | | 17,980 | | 14, 22% |
+| The chosen one, with 448 reads in progress in place of 256 | | 21,839 | | 20,929 | 22, 17% |
+
+In the second run, single turns had 16,800 to 19,600 before and 20,100 to 22,200 after. The disk went from 58,000 to 64,000 reads/s, and the replica from 6.3 to 6.7 cores. A batch of a feed's reads took 1.39 ms in place of 1.27.
+
+An earlier pair of runs, with turns of 5 s, **showed no gain**: 18,348 before and 17,753 after, and 11,402 and 10,299 on a slow disk. The host held back its cores for 101 and 369 s in those, against at most 2 s in the table's, and every variant fell to
+about 10,000 in one of them after two minutes. I did not trace whether the host or the cleaner caused that.
+
+### With less memory
+
+A congested cache can evict a leaf between its load and its commit, which then reads it whole and holds up the evictor. So while the cache is congested, the commit searches again, and no named documents are loaded early.
+With 2,500 feeds/s, and 8 and 6 turns:
+
+| Writes/s; leaves that a commit misses, for each write | 740 MiB, which is 13 B a document and 256 MiB | 1,200 MiB |
+|---|--:|--:|
+| Before | 3,426; 0.50 | 10,520; 0.03 |
+| Both changes, always | 3,277; 0.69 | 11,677; 0.08 |
+| **Unless the cache is congested (chosen)** | **3,564; 0.35** | **11,359; 0.02** |
+| Commits that found it congested | 95 to 100% | 72 to 89% |
+
+The last two rates of each column are within the noise of each other, so the missed leaves decided. With 740 MiB nothing is gained: a write takes 12 reads there, with the feeds. The first table predates this rule, but
+in its chosen rows under 2% of the feeds' loads stayed uncached, so the cache was rarely congested.
+
+The rule came from a worse run. A store that was built for 2,400 MiB and opened with 730 took 1,880 writes/s before and 1,229 with both changes, with turns from 300 to 3,000 in all variants. I did not repeat that one.
+
+### What gained nothing
+
+**Execution two blocks ahead** lets one block execute while the next older loads and the one before it is hashed. I expected the most from it. It drew up to 4% more reads from the disk, but needed 3 to 7% more for each write. Execution pins a snapshot that is one block
+older, so the cache was congested more often: feeds left 1,900 leaves a second uncached in place of none, and commits waited for memory. [two-block-overlay.patch](prototypes/two-block-overlay.patch) applies to 0eb5aa56, with its differential test.
+
+**A deeper queue** had 131 reads in progress in place of 87, and the same 64,000 reads/s. A batch of a feed took 2.05 ms in place of 1.39. So the millisecond that a read takes is the disk's own queue.
+
+**The scheduler and the locks** are not the limit. A batch that has its records waits 0.2 to 0.4 ms for a processor, after 1.1 ms for the disk, and holds its share of the queue meanwhile, but the deeper queue would have made up for that. On average
+0.3 to 2.8 goroutines wait for the allocator's mutex, which coalescing holds for 2.5% of the time. In the fleet's traces, seven eighths of those waits were in loads and not in the commit.
+
+Not built: hashing one tree while another loads. The four trees that have 1.3 of a write's 2.4 reads load together and end together, their hashing is parallel already, and the evictor would wait for the whole of it.
+Running two blocks ahead is also an upper bound of that overlap.
 
 ## Empty blocks drained the pipeline
 

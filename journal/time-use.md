@@ -186,7 +186,7 @@ It shortens execution in one row, but the commit is the longer stage in all. One
 
 | Obstacle | Measurement | Next attempt |
 |---|---|---|
-| The commit stage, which waits for its leaves and then hashes | It is the busier stage in every table. With 128 B a document it is 75% busy at 14,700 writes/s | Let a block's loads start more than one commit ahead; hash one tree while another loads |
+| The commit stage, which waits for its leaves and then hashes | It is the busier stage in every table. With 128 B a document it is 75% busy at 14,700 writes/s | [Earlier loads](block-pipeline.md#loading-ahead-of-both-stages) gained 10 to 16% on one replica, whose disk is then the limit |
 | Reads a write | 3.4 to 3.7 with the feeds, against the model's 1.6 | Smaller pruned paths, and fewer entries that a like changes |
 | Slow replicas hand their feeds to the quorum | The fastest half serves 3,300 to 3,900 feeds/s in place of 2,500, while it sets the write rate | Spare replicas, or non-voters for the feeds |
 | The pace, once over a quarter lag | Stages at 58 and 67% while half of the writes are refused | Wait only for voters that would then serve their share |
