@@ -71,6 +71,7 @@ func (r *router) continuesPrunedLeaf(change *Change) bool {
 
 // updatePrunedLeaf is updateLeaf for a stub whose whole leaf is not cached. A reader may still load that, so old becomes an orphan.
 func (c *commit) updatePrunedLeaf(old *node.Stub, changes fragment.Changes) nodehash.Subtree {
+	c.prefetchFragments(1) // c.upcoming has the pruned leaves too.
 	c.result.Orphans = append(c.result.Orphans, old)
 	pruned := c.builder.ChangePrunedLeaf(fragment.Get(old.Pruned.Load()), changes)
 	_, byteGrowth := changes.SumGrowth()
