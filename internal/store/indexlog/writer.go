@@ -217,7 +217,7 @@ func (p *partitionPass) addStub(stub *node.Stub) {
 		p.addRun(ordinal, ordinal+1)
 		return
 	}
-	slab.PrefetchRange(slab.GetAddress(stub), stub.GetAllocatedBytes())
+	stub.PrefetchDelta()
 	p.missCount++
 	var location segment.Location
 	location, p.err = p.getLocation(stub)

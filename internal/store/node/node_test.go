@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"runtime"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -35,5 +36,41 @@ func TestStubKeepsItsContent(t *testing.T) {
 	}
 	if stub.GetDigest() != content.Digest || stub.GetLocation() != content.Location || !bytes.Equal(stub.GetDelta(), content.Delta) {
 		t.Errorf("stub has digest %+v, location %d and delta %q, expected those of %+v", stub.GetDigest(), stub.GetLocation(), stub.GetDelta(), content)
+	}
+}
+
+// recordingAllocator returns blocks that are filled with a marker, and records their sizes.
+type recordingAllocator struct {
+	HeapAllocator
+	byteCounts []int
+}
+
+func (a *recordingAllocator) Allocate(byteCount int) unsafe.Pointer {
+	a.byteCounts = append(a.byteCounts, byteCount)
+	block := a.HeapAllocator.Allocate(byteCount)
+	copy(unsafe.Slice((*byte)(block), byteCount), bytes.Repeat([]byte{0xdb}, byteCount))
+	return block
+}
+
+func TestDeltaOfAnyLengthKeepsTheSizeOfAStub(t *testing.T) {
+	key := bytes.Repeat([]byte{0x55}, 64)
+	for labelBytes := range key {
+		for deltaBytes := range 200 {
+			var allocator recordingAllocator
+			content := StubContent{Label: trie.Label{Key: key, Bits: 8 * labelBytes}, Delta: bytes.Repeat([]byte{0xaa}, deltaBytes)}
+			stub := NewStub(&allocator, &content)
+			if !bytes.Equal(stub.GetLabel().Key, key[:labelBytes]) || !bytes.Equal(stub.GetDelta(), content.Delta) {
+				t.Fatalf("stub has label %x and delta %x, expected %d and %d bytes of its content", stub.GetLabel().Key, stub.GetDelta(), labelBytes, deltaBytes)
+			}
+			reported := []int{stub.GetAllocatedBytes()}
+			if block := stub.GetDeltaBlock(); block != nil {
+				reported = append(reported, len(block))
+			}
+			if maxBytes := max(usualStubBytes, stubFixedBytes+labelBytes+addressBytes); !slices.Equal(reported, allocator.byteCounts) || reported[0] > maxBytes {
+				t.Fatalf("a label of %d bytes and a delta of %d report blocks of %v bytes, expected the allocated %v, the first of at most %d",
+					labelBytes, deltaBytes, reported, allocator.byteCounts, maxBytes)
+			}
+			runtime.KeepAlive(&allocator)
+		}
 	}
 }

@@ -1,17 +1,26 @@
 package node
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-const stubFixedBytes = int(unsafe.Sizeof(Stub{}))
+const (
+	stubFixedBytes = int(unsafe.Sizeof(Stub{}))
+	// usualStubBytes is the block of a stub with a label of usual length. A delta that does not fit in it gets a block of its own, so
+	// the next version of a stub can reuse the memory of an earlier one. A larger stub would leave a hole among the inner nodes that
+	// no leaf can use. See journal/baseline-cpu.md.
+	usualStubBytes = 2 * InnerBytes
+	addressBytes   = 8
+)
 
-// Stub is the entry of a leaf in the index. Its label and its delta follow it in memory. It has the leaf's digest and label, so
-// that a proof can prune the leaf, and a search can rule it out, without a read.
+// Stub is the entry of a leaf in the index. Its label and its delta, or the address of that, follow it in memory. It has the
+// leaf's digest and label, so that a proof can prune the leaf, and a search can rule it out, without a read.
 //
 // Invariant: the leaf's entries are in Subtree, or are the record at the location with the delta applied, or both.
 // A stub without a location is unsaved: it has no delta, and its Subtree must stay until a checkpoint or an eviction
@@ -68,9 +77,10 @@ type StubContent struct {
 	Usage     uint32
 }
 
-// NewStub returns the stub with content.
+// NewStub returns the stub with content. It may take two blocks, so a pointer to it does not replace one to a HeapAllocator.
 func NewStub(allocator Allocator, content *StubContent) *Stub {
-	stub := (*Stub)(allocator.Allocate(stubFixedBytes + countLabelBytes(content.Label.Bits) + len(content.Delta)))
+	byteCount, hasDeltaBlock := getStubLayout(content.Label.Bits, len(content.Delta))
+	stub := (*Stub)(allocator.Allocate(byteCount))
 	*stub = Stub{ByteCount: content.ByteCount, Version: content.Version, deltaBytes: uint16(len(content.Delta))}
 	stub.SetDigest(&content.Digest)
 	stub.Bit = uint16(content.Label.Bits)
@@ -79,8 +89,20 @@ func NewStub(allocator Allocator, content *StubContent) *Stub {
 	*(*segment.Location)(unsafe.Pointer(&stub.location)) = content.Location // As in Link.Initialize.
 	*(*uint32)(unsafe.Pointer(&stub.Usage)) = content.Usage
 	content.Label.AppendMinimum(stub.GetLabel().Key[:0])
+	if hasDeltaBlock {
+		binary.NativeEndian.PutUint64(stub.getTail(addressBytes), uint64(uintptr(allocator.Allocate(len(content.Delta)))))
+	}
 	copy(stub.GetDelta(), content.Delta)
 	return stub
+}
+
+// getStubLayout returns the size of the block of a stub, and whether its delta has a second one.
+func getStubLayout(labelBitCount, deltaBytes int) (byteCount int, hasDeltaBlock bool) {
+	byteCount = stubFixedBytes + countLabelBytes(labelBitCount)
+	if deltaBytes > max(usualStubBytes-byteCount, addressBytes) {
+		return byteCount + addressBytes, true
+	}
+	return byteCount + deltaBytes, false
 }
 
 // GetSharedLabel returns the label of a leaf with this first and last key. It aliases first.
@@ -96,23 +118,45 @@ func countLabelBytes(bitCount int) int { return (bitCount + 7) / 8 }
 // GetReference returns the reference to s.
 func (s *Stub) GetReference() Reference { return NewReference(&s.Header, StubType) }
 
-// GetAllocatedBytes returns the size that NewStub allocated for s.
+// GetAllocatedBytes returns the size that NewStub allocated for s, without GetDeltaBlock.
 func (s *Stub) GetAllocatedBytes() int {
-	return stubFixedBytes + countLabelBytes(int(s.Bit)) + int(s.deltaBytes)
+	byteCount, _ := getStubLayout(int(s.Bit), int(s.deltaBytes))
+	return byteCount
 }
 
-// getTail returns the label's bytes, then the delta.
-func (s *Stub) getTail() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(s)), s.GetAllocatedBytes())[stubFixedBytes:]
+// getTail returns the byteCount bytes after the label.
+func (s *Stub) getTail(byteCount int) []byte {
+	offset := stubFixedBytes + countLabelBytes(int(s.Bit))
+	return unsafe.Slice((*byte)(unsafe.Pointer(s)), offset+byteCount)[offset:]
 }
 
 // GetLabel returns the longest prefix that the leaf's keys share, padded with zero bits. It aliases s.
 func (s *Stub) GetLabel() trie.Label {
-	return trie.Label{Key: s.getTail()[:countLabelBytes(int(s.Bit))], Bits: int(s.Bit)}
+	return trie.Label{Key: unsafe.Slice((*byte)(unsafe.Pointer(s)), stubFixedBytes+countLabelBytes(int(s.Bit)))[stubFixedBytes:], Bits: int(s.Bit)}
 }
 
-// GetDelta returns the leaf's changes since its record. It aliases s.
-func (s *Stub) GetDelta() []byte { return s.getTail()[countLabelBytes(int(s.Bit)):] }
+// GetDeltaBlock returns the delta if NewStub allocated a block for it, which is freed with s, and otherwise nil.
+func (s *Stub) GetDeltaBlock() []byte {
+	if _, hasDeltaBlock := getStubLayout(int(s.Bit), int(s.deltaBytes)); !hasDeltaBlock {
+		return nil
+	}
+	return unsafe.Slice((*byte)(slab.Address(binary.NativeEndian.Uint64(s.getTail(addressBytes))).GetPointer()), s.deltaBytes)
+}
+
+// GetDelta returns the leaf's changes since its record. It is valid for as long as s.
+func (s *Stub) GetDelta() []byte {
+	if block := s.GetDeltaBlock(); block != nil {
+		return block
+	}
+	return s.getTail(int(s.deltaBytes))
+}
+
+// PrefetchDelta starts to load the delta into the CPU cache.
+func (s *Stub) PrefetchDelta() {
+	if block := s.GetDeltaBlock(); block != nil {
+		slab.PrefetchRange(slab.GetAddress(&block[0]), len(block))
+	}
+}
 
 // GetLocation returns the location of the leaf's record, or 0 if s is unsaved.
 func (s *Stub) GetLocation() segment.Location { return segment.Location(s.location.Load()) }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sort"
 
@@ -258,6 +259,7 @@ func (b *importBase) visitIntact(kind trie.Kind, leaves []indexlog.Leaf, decode 
 				visit(&batch[index], entries)
 			}
 		}
+		runtime.KeepAlive(&allocator)
 	}
 	return nil
 }

@@ -73,7 +73,7 @@ func (t *segmentTable) moveRecord(source, target segment.Location, version uint3
 
 // getIndexBytes returns the size of stub and of one inner node, since an index has as many of both, less one.
 func getIndexBytes(stub *node.Stub) int64 {
-	return int64(slab.Round(stub.GetAllocatedBytes()) + node.InnerBytes)
+	return int64(slab.Round(stub.GetAllocatedBytes()) + slab.Round(len(stub.GetDeltaBlock())) + node.InnerBytes)
 }
 
 // accountStubs records that the snapshots from version on have added in place of removed.

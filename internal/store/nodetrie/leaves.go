@@ -6,7 +6,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodehash"
-	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -19,7 +18,7 @@ func (c *commit) canAbsorb(stub *node.Stub, changes fragment.Changes) bool {
 
 // updateLeaf returns the part of the index that replaces old, whose whole or pruned leaf is cached.
 func (c *commit) updateLeaf(old *node.Stub, changes fragment.Changes) nodehash.Subtree {
-	slab.PrefetchRange(slab.GetAddress(old), old.GetAllocatedBytes()) // Its delta is read last.
+	old.PrefetchDelta() // It is read last.
 	c.removeStub(old)
 	if old.Subtree.Load() == 0 {
 		return c.updatePrunedLeaf(old, changes)

@@ -15,7 +15,7 @@ type Memory = slab.Heap
 // NewMemory returns an empty Memory for about limitBytes.
 func NewMemory(limitBytes int64) *Memory { return slab.NewHeap(limitBytes) }
 
-// Block is the memory of one inner node, stub or fragment, for Memory.Free.
+// Block is the memory of one inner node, stub, delta or fragment, for Memory.Free.
 type Block = slab.Extent
 
 // BlockList is a list of blocks with their total size.
@@ -25,16 +25,23 @@ type BlockList struct {
 	ByteCount int64
 }
 
-// Add appends the block that reference points to.
+// Add appends the block that reference points to, and that of the delta of a stub.
 func (l *BlockList) Add(reference node.Reference) {
 	byteCount := node.InnerBytes
 	switch reference.GetType() {
 	case node.StubType:
 		byteCount = reference.GetStub().GetAllocatedBytes()
+		if delta := reference.GetStub().GetDeltaBlock(); delta != nil {
+			l.addBlock(unsafe.Pointer(&delta[0]), len(delta))
+		}
 	case node.FragmentType:
 		byteCount = fragment.Get(reference).GetAllocatedBytes()
 	}
-	l.Blocks = append(l.Blocks, slab.NewExtent(reference.GetPointer(), byteCount))
+	l.addBlock(reference.GetPointer(), byteCount)
+}
+
+func (l *BlockList) addBlock(start unsafe.Pointer, byteCount int) {
+	l.Blocks = append(l.Blocks, slab.NewExtent(start, byteCount))
 	l.ByteCount += int64(slab.Round(byteCount))
 }
 
