@@ -17,8 +17,9 @@ type evictionPolicy struct {
 }
 
 const (
-	// hitByteTicks sets only the resolution of time: with factor 1, a leaf of 6 KiB stays for 128 ticks.
-	hitByteTicks = 768 << 10
+	// hitByteTicks sets only the resolution of time: with factor 1, a leaf of 6 KiB stays for 43 ticks. Each tick costs a pass over
+	// the leafTable, and a finer resolution saves no read. See journal/baseline-cpu.md.
+	hitByteTicks = 256 << 10
 	// maxHalfTickCount bounds half of a lifetime.
 	maxHalfTickCount = 4096
 	// busyPathCount is the number of known paths whose use is a hit of a whole leaf, because it would soon be loaded again.
