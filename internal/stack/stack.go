@@ -1,8 +1,8 @@
 // Package stack sizes the stacks of goroutines.
 package stack
 
-// frameBytes makes the runtime choose a stack of 32 KiB.
-const frameBytes = 16 << 10
+// frameBytes makes the runtime choose a stack of 16 KiB, which is the largest that each processor caches.
+const frameBytes = 8 << 10
 
 // Reserve grows the stack of a new goroutine that will prove or load leaves. The runtime would otherwise double it several times,
 // and each copy of a deep stack adjusts all its frames. See journal/disk-write-cpu.md.
