@@ -18,12 +18,31 @@ type arena struct {
 	stacks     [maxLineCount + 1][]Address
 	runs       []Extent
 	chunkCount int
+	// transferredLineCount is the number of lines that the arena has received from another, less those that it has given.
+	transferredLineCount int
 	// freedLineCount counts the freed lines that no coalesce has been charged to, and freeLineCount those that are free.
 	freedLineCount, freeLineCount int
 	// stripe selects the chunks of the next coalesce.
 	stripe Address
 	// hasFreedNoChunk describes the last coalesce.
 	hasFreedNoChunk bool
+}
+
+// countLines returns the size of a, and at least that of a chunk, so that each coalesce has to be paid for.
+func (a *arena) countLines() int {
+	return max(a.chunkCount*chunkLineCount+a.transferredLineCount, chunkLineCount)
+}
+
+// transferExtent gives the shortest free extent of at least minLineCount lines to target, and reports whether there was one.
+func (a *arena) transferExtent(target *arena, minLineCount int) bool {
+	extent := a.takeLarger(minLineCount - 1)
+	lineCount := extent.countLines()
+	a.freeLineCount -= lineCount
+	a.transferredLineCount -= lineCount
+	target.freeLineCount += lineCount
+	target.transferredLineCount += lineCount
+	target.addFree(extent.GetStart(), lineCount)
+	return extent != 0
 }
 
 func (a *arena) addChunk(chunk Address) {
@@ -95,18 +114,20 @@ const maxStripeChunkCount = 512
 const coalescingDivisor = 16
 
 // countStripes returns a power of two.
-func (a *arena) countStripes() int { return 1 << bits.Len(uint(a.chunkCount/maxStripeChunkCount)) }
+func (a *arena) countStripes() int {
+	return 1 << bits.Len(uint(a.countLines()/chunkLineCount/maxStripeChunkCount))
+}
 
 // isCoalescingDue reports whether enough is free to gain from coalesce, and enough was freed to pay for it.
 func (a *arena) isCoalescingDue() bool {
-	lineCount := a.chunkCount * chunkLineCount
+	lineCount := a.countLines()
 	return a.freeLineCount > lineCount/coalescingDivisor/2 && a.freedLineCount >= lineCount/coalescingDivisor/a.countStripes()
 }
 
 // isShrinkingDue is isCoalescingDue for a coalesce that only serves to free chunks. A steady load leaves live blocks in every chunk,
 // so a failed attempt delays the next.
 func (a *arena) isShrinkingDue() bool {
-	return a.isCoalescingDue() && (!a.hasFreedNoChunk || a.freedLineCount >= a.chunkCount*chunkLineCount/4)
+	return a.isCoalescingDue() && (!a.hasFreedNoChunk || a.freedLineCount >= a.countLines()/4)
 }
 
 // lineSet has a bit for each line of a chunk.
@@ -162,7 +183,7 @@ func (a *arena) coalesce() (freeChunks []Address) {
 		}
 		return isInStripe(run.GetStart())
 	})
-	roundLineCount := a.chunkCount * chunkLineCount / coalescingDivisor
+	roundLineCount := a.countLines() / coalescingDivisor
 	a.freedLineCount = max(min(a.freedLineCount, roundLineCount)-roundLineCount/a.countStripes(), 0)
 	slices.Sort(chunks) // Allocation then prefers one end of the arena, which lets the other drain.
 	for _, chunk := range chunks {

@@ -110,11 +110,20 @@ func (h *Heap) takeBlocks(destination []Address, lineCount int) {
 	for destination = source.takeBlocks(destination, lineCount); len(destination) > 0; destination = source.takeBlocks(destination, lineCount) {
 		if source.isCoalescingDue() {
 			h.coalesceLocked(source)
-		} else {
+		} else if !h.transferSurplusLocked(source) {
 			source.addChunk(GetAddress(&h.mapping.takeSlab(chunkBytes)[0]))
 			h.addTotalLocked(chunkBytes)
 		}
 	}
+}
+
+// transferSurplusLocked gives a free extent of the arena of large blocks to target and reports true, if target is the other arena and
+// a new chunk would exceed the limit. A growing index displaces leaves, but every chunk of those keeps some live blocks, and so is never
+// released. See journal/baseline-cpu.md.
+func (h *Heap) transferSurplusLocked(target *arena) bool {
+	large := h.getArena(maxLineCount)
+	hasSurplus := large.freeLineCount > large.countLines()/coalescingDivisor
+	return target != large && hasSurplus && h.totalBytes.Load()+chunkBytes > h.limitBytes && large.transferExtent(target, maxSmallLineCount)
 }
 
 func (h *Heap) coalesceLocked(source *arena) {

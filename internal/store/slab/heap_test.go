@@ -91,6 +91,38 @@ func TestFreedBlocksServeOtherSizes(t *testing.T) {
 	}
 }
 
+func TestSmallBlocksReuseTheMemoryOfScatteredLargeBlocks(t *testing.T) {
+	const limitBytes, liveBytes = 32 << 20, 29 << 20
+	heap, random := NewHeap(limitBytes), rand.New(rand.NewPCG(1, 1))
+	large, _ := replaceBlocks(t, heap, random, nil, 2000, liveBytes)
+	random.Shuffle(len(large), func(a, b int) { large[a], large[b] = large[b], large[a] })
+	var small []markedBlock
+	for _, block := range large[:len(large)/2] {
+		for freeMarked(t, heap, block); heap.GetUsedBytes() < liveBytes; {
+			small = append(small, allocateMarked(heap.Allocate, 1+random.IntN(maxSmallLineCount*lineBytes), byte(len(small))))
+		}
+	}
+	if totalBytes := heap.GetTotalBytes(); totalBytes > limitBytes+chunkBytes {
+		t.Errorf("the heap has %d bytes, expected at most one chunk above its limit of %d", totalBytes, limitBytes)
+	}
+	freeMarked(t, heap, append(small, large[len(large)/2:]...)...)
+}
+
+func TestArenaWithoutAChunkServesBlocksFromTransferredExtents(t *testing.T) {
+	heap := NewHeap(0)
+	heap.Allocate(3 * lineBytes)
+	// Each extent of three lines leaves one that no coalesce can make usable.
+	for range 100 {
+		freed := allocateMarked(heap.Allocate, 3*lineBytes, 1)
+		heap.Allocate(3 * lineBytes)
+		freeMarked(t, heap, freed)
+		heap.Allocate(2 * lineBytes)
+	}
+	if totalBytes := heap.GetTotalBytes(); totalBytes != chunkBytes {
+		t.Errorf("the heap has %d bytes, expected %d", totalBytes, chunkBytes)
+	}
+}
+
 func TestHeapAboveItsLimitReleasesFreeChunks(t *testing.T) {
 	const limitBytes = 8 << 20
 	heap := NewHeap(limitBytes)
