@@ -73,6 +73,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [The size of a job's step](job-step-size.md)
 - [The CPU of a write outside the store](write-cpu.md)
 - [The CPU of a write from disk](disk-write-cpu.md)
+- [The baseline's CPU time, reads and memory](baseline-cpu.md)
 
 ## Replication
 

@@ -132,7 +132,7 @@ insertion, and moving it means copying its path. So `slab.Heap` splits and joins
 
 - A freed block goes on the stack of its size, which touches no block. Boundary tags would miss the cache twice for each of a write's 50 blocks.
 - If that stack is empty, the smallest larger block is split. If none exists and enough was freed, neighbors are joined through temporary bitmaps, and wholly free chunks of 2 MiB go back to the kernel while the heap exceeds its limit.
-- Nodes and small stubs have their own arena, because they cannot be evicted and would separate the free blocks.
+- Nodes and small stubs have their own arena, because they cannot be evicted and would separate the free blocks. It later came to [take memory from the other](baseline-cpu.md#the-heap-grew-beyond-its-limit).
 - Blocks above 16 KiB are objects of the Go heap.
 
 | Measured | |
