@@ -136,6 +136,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [What a leader of 1,000 does for each voter](leader-cost.md)
 - [Where the time goes](time-use.md)
 - [The history check](fault-check.md)
+- [The independent check of the new store](final-check.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)
 - [Tests that had been eased](eased-tests.md)
 - [The time of CI](ci-time.md)
