@@ -1,7 +1,8 @@
 # Journal
 
 Each file here records one design decision: the problem, every option that was tried with its numbers, and the reason for the choice.
-Figures are those of the commit that was measured; [docs/](../docs) has the current ones. [bugs/](bugs) has one report for each bug, named after its symptom.
+Figures are those of the commit that was measured; [docs/](../docs) has the current ones. [bugs/](bugs) has one report for each bug, named after its symptom, and [prototypes/](prototypes) the patches that some entries measured.
+A title in *italics* is of a design that a later one has replaced.
 
 ## Proofs and queries
 
@@ -23,12 +24,12 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 
 ## Storage
 
-- [A state store built for a Merkle tree](state-store.md)
-- [Pages in memory](page-structure.md)
-- [Memory for pages](page-memory.md)
-- [Pages on disk](disk-layout.md)
-- [The cost of a page that is not in memory](disk-reads.md)
-- [Bytes written for each write](write-amplification.md)
+- *[A state store built for a Merkle tree](state-store.md)*
+- *[Pages in memory](page-structure.md)*
+- *[Memory for pages](page-memory.md)*
+- *[Pages on disk](disk-layout.md)*
+- *[The cost of a page that is not in memory](disk-reads.md)*
+- *[Bytes written for each write](write-amplification.md)*
 - [When to checkpoint, and which root](checkpoint-schedule.md)
 - [Studies for the node store](store-studies.md)
 - [Sharding, rejected for now](sharding.md)
@@ -82,8 +83,8 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 - [Elections that finish in 3 seconds](elections.md)
 - [Three writes for a failover](failover-writes.md)
 - [Block time rests on the signers' clocks](block-time.md)
-- [Backpressure on writes](write-backpressure.md)
-- [Limits of the window that no constant removes](window-limits.md)
+- *[Backpressure on writes](write-backpressure.md)*
+- *[Limits of the window that no constant removes](window-limits.md)*
 - [Recovery from lost, old and lagging disks](recovery.md)
 - [State sync by difference, and under load](state-sync.md)
 - [The log's retention, and a catch-up without pauses](log-retention.md)
@@ -113,7 +114,7 @@ Figures are those of the commit that was measured; [docs/](../docs) has the curr
 ## Clients
 
 - [The client's estimate of cluster time](client-clock.md)
-- [Client retries and hedging](client-failover.md)
+- *[Client retries and hedging](client-failover.md)*
 - [The time of every command and SDK call](call-timing.md)
 - [Suspended time](suspended-time.md)
 - [Conflicting certificates](conflicting-certificates.md)

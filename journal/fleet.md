@@ -270,7 +270,7 @@ One machine cannot answer these questions, because its replicas share cores, a d
 
 1. Sixty voters on disk: when the leader and 9 others lose power, one disk is replaced, and 29 are cut off from 31, do the new store, flow control and transport keep the limits that 57db603 missed at the same load?
 2. 1,000 voters: do the leader's gateways and cheaper writes hold 5,000 writes/s, and do 301 killed voters return within the limits?
-3. Sixty voters with as much data as their disks take: does the brief's load hold for 5 minutes?
+3. Sixty voters with as much data as their disks take: does the target load hold for 5 minutes?
 
 Commit 15f20b05 has the reports and the page of the page store's runs, with those of 4 voters. The first two questions ran on that commit, for 105 and 225 core-hours.
 

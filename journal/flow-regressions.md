@@ -121,7 +121,7 @@ While the backlog lasts, hedges and retries forward each write about three times
 
 ## An independent check of the changed tests
 
-A reviewer compared each test with 8fc98aa, and ran 13 mutations of the changed code against the tests of its package. Four survived, and each now fails a test.
+A second model compared each test with 8fc98aa, and ran 13 mutations of the changed code against the tests of its package. Four survived, and each now fails a test.
 
 | Test | Verdict |
 |---|---|

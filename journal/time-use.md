@@ -2,13 +2,13 @@
 
 ## Question
 
-One replica on 8 cores holds the brief's 20,000 writes/s for 50 s, at the read rate of its disk. One machine cannot show what 60 do: how far the slowest
+One replica on 8 cores holds the target of 20,000 writes/s for 50 s, at the read rate of its disk. One machine cannot show what 60 do: how far the slowest
 replica is behind the median, whether disks, cores or coordination set the pace, and what the network costs. `benchmarks/timeuse` records that beside each replica.
 
 ## Method
 
 Sixty voters of 8 cores hold 50 million documents in 3,050 MiB, which is 64 B each. Seventy-two generators of 4 cores offer `large-app.json`, with the commands of [fleet.md](../docs/fleet.md#commands).
-That is the brief's fleet and load, with **a fortieth of its documents**: a guest's disk has 32 GiB. The guests are AMD EPYC on shared hosts, 2 ms apart. Each load ran once, in the order of the rows.
+That is the target's fleet and load, with **a fortieth of its documents**: a guest's disk has 32 GiB. The guests are AMD EPYC on shared hosts, 2 ms apart. Each load ran once, in the order of the rows.
 
 ```sh
 timeuse record -disk vda -duration 2m -output replica-$INDEX.json.gz    # beside each replica

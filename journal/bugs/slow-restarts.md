@@ -1,6 +1,6 @@
 # Restarts under load failed calls
 
-**Found by** two runs on separate machines. Killing two or all of four voters for 5 s at half of the capacity left 20 s without a certificate ([fleet.md](../../docs/fleet.md#4-voters)).
+**Found by** two runs on separate machines. Killing two or all of four voters for 5 s at half of the capacity left 20 s without a certificate ([fleet.md](../fleet.md#the-runs-with-the-segment-store)).
 After power losses at 4,000 writes/s with 256 MiB, 12 to 14% of the calls failed for minutes, where 5e1c4ae had failed none ([fault-check.md](../fault-check.md)). **Both are only partly fixed.**
 
 The runs here have four voters on one vCPU each, `social.json` at scale 0.2, and `proofjoin bench --samples 0 --read-rate 20` on three more vCPUs. The faults are SIGKILL, which drops no unsynced write.
