@@ -20,7 +20,7 @@ then, and no certificate formed for 5.0 s. The likely cause is that the flipped 
 
 ## Review of the changes after 57db603
 
-Someone who wrote none of them read each changed, ported or deleted test of `tests/operations`, `tests/faults` and `internal/replication`, up to 0a477a3.
+A model that wrote none of them read each changed, ported or deleted test of `tests/operations`, `tests/faults` and `internal/replication`, up to 0a477a3.
 
 | Change | Verdict |
 |---|---|

@@ -1,7 +1,7 @@
 # The independent check of the new store
 
 The node store, repair, the incremental sync, the purge by fingerprint, archives and rules version 4 had only been tested by their authors. This check used tools that predate them and are not in this repository:
-four checkers with reference models of their own, and 61 scripts that each reproduce a bug of bbfbd88 or 57db603. Someone who wrote none of the code adapted and ran them.
+four checkers with reference models of their own, and 61 scripts that each reproduce a bug of bbfbd88 or 57db603. A model that wrote none of the code adapted and ran them.
 
 **It found no lost write and no wrong answer.** It found one bug, in erasure: [a purge ended before its removals were durable](bugs/purge-ended-before-its-removals.md).
 

@@ -1,6 +1,6 @@
 # A review of the flow control: its tests, its regressions and a leaking gate
 
-[execution-credit.md](execution-credit.md) replaced the window and changed many tests. This is the check by someone who wrote none of that. "Old" is the parent of ed69362.
+[execution-credit.md](execution-credit.md) replaced the window and changed many tests. This is the check by a model that wrote none of that. "Old" is the parent of ed69362.
 
 ## The changed tests
 

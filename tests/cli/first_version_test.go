@@ -95,7 +95,7 @@ func TestKnownIssueDeletionAboveTheWorkLimitBlocksItsAccount(t *testing.T) {
 
 			s.waitForOutput("done", "account show $C carl")
 			s.waitForOutput(`account "ann" was blocked by a document of "notes"`, "status $C")
-			// Once this deletion finishes without a schema change, remove the issue from the README.
+			// Once this deletion finishes without a schema change, remove its row from docs/known-issues.md.
 			requireContains(t, s.run("account show $C ann"), "running")
 			s.run("schema set $A --revision", s.fetchRevision(), s.writeFile("schema", strings.Replace(schemaJSON, `"pin_limit": 256`, `"pin_limit": 1`, 1)))
 			s.waitForOutput("done", "account show $C ann")

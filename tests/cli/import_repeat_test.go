@@ -196,7 +196,7 @@ func TestKnownIssueImportThatStartsOverStopsAtAConflictingLine(t *testing.T) {
 			s := startNotesShell(t, true)
 			s.run("import $A", s.writeFile("input", input))
 			expected := s.run("export $C")
-			// Once this succeeds, make it a regression test and remove the issue from the README.
+			// Once this succeeds, make it a regression test and remove its row from docs/known-issues.md.
 			s.requireFailure("line 1: write rejected ("+reason, "import $A --restart input")
 			if actual := s.run("export $C"); actual != expected {
 				t.Errorf("the export is %s, expected %s", actual, expected)

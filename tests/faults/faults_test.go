@@ -1,4 +1,4 @@
-// Package faults holds the short form of the fault run. docs/promises.md describes the full one.
+// Package faults holds the short form of the fault run. docs/faultcheck.md describes the full one.
 package faults
 
 import (

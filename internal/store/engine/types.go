@@ -10,7 +10,7 @@ type Statistics struct {
 	SlabBytes, FreeBytes int64
 	// DiskBytes is the size of the files.
 	DiskBytes int64
-	// PageLoadCount counts the pages or leaves loaded from disk, and ReadCount the reads, of which one may serve several.
+	// PageLoadCount counts the leaves loaded from disk, and ReadCount the reads, of which one may serve several.
 	PageLoadCount, ReadCount int64
 	// WrittenBytes counts all bytes appended, CleanedBytes those that the cleaner copied, and ZeroedBytes those that purges overwrote.
 	WrittenBytes, CleanedBytes, ZeroedBytes int64

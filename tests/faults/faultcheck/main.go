@@ -1,4 +1,4 @@
-// Command faultcheck checks a cluster's promises under load and faults. See docs/promises.md.
+// Command faultcheck checks a cluster's promises under load and faults. See docs/faultcheck.md.
 package main
 
 import (

@@ -12,7 +12,7 @@ import (
 )
 
 // storeActivity holds the last value of two of the store's counters, by process id. They show whether a run
-// made the replicas read pages from disk and clean segments.
+// made the replicas read leaves from disk and clean segments.
 type storeActivity map[int]struct{ readCount, cleanedBytes float64 }
 
 // sample skips a process that does not answer, so the totals are lower bounds.
