@@ -33,3 +33,5 @@ A relay that was cut off from the rest of its row stayed the route into that row
 
 `pause-all`, `kill/heavy-displacing-writes` and `heavy-slow-downloads/partition-inbound` took 3.3 to 4.2 s to a read, while other clusters shared the machine. The voters were 4, 7, 9 and 10, two rows without a common column.
 That alone does not explain them: with those indexes, 200 simulated runs of a pause of all, of a crash and of an inbound partition took at most 0.9, 1.1 and 1.5 s, before and after the fix. The simulation has no CPU cost.
+
+With real processes and both fixes, one run had each of these three steps twice, and took at most 1.5 s to a read. Another had 13 replacements and 13 partial partitions, whose longest gap was 0.63 s. Neither was made without the fixes.
