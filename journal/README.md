@@ -138,6 +138,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [Where the time goes](time-use.md)
 - [The history check](fault-check.md)
 - [The independent check of the new store](final-check.md)
+- [The independent check](independent-check.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)
 - [Tests that had been eased](eased-tests.md)
 - [The time of CI](ci-time.md)
