@@ -31,13 +31,13 @@ type Settings struct {
 	// cause more, so that a restart replays only seconds of work. Default: 30 s.
 	CheckpointInterval Duration `json:"checkpoint_interval,omitzero"`
 	// SnapshotRetention is how long a certified height stays available to
-	// requests that name it, unless old heights exceed a sixteenth of Memory. Default: 60 s.
+	// requests that name it, unless old heights exceed their share of the cache. Default: 60 s.
 	SnapshotRetention Duration `json:"snapshot_retention,omitzero"`
 	// LogRetention is how much of the log before the last checkpoint stays available to lagging
 	// replicas, which otherwise need a state sync. The size of the state limits it too. Default: 90 minutes.
 	LogRetention Duration `json:"log_retention,omitzero"`
-	// PurgeInterval is the shortest time between two rewrites of the trees that held taken-down
-	// documents. Default: 6 h.
+	// PurgeInterval is the time between two purges, which erase taken-down documents from
+	// the store's files. Default: 6 h.
 	PurgeInterval Duration `json:"purge_interval,omitzero"`
 	// ScrubRate is the number of bytes a second at which the replica reads its whole state in search of damage. Default: 4 MiB.
 	ScrubRate ByteSize `json:"scrub_rate,omitzero"`
@@ -97,7 +97,7 @@ func (s Settings) GetPeerBufferBytes() int { return int(min(s.Memory/12, 64<<20)
 // GetKeyCacheBytes returns the share of Memory for the decompressed keys of frequent signers.
 func (s Settings) GetKeyCacheBytes() int64 { return int64(min(s.Memory/128, 256<<20)) }
 
-// GetCacheBytes returns the share of Memory for the store's pages. It needs the defaults. Garbage uses the
+// GetCacheBytes returns the share of Memory for the store's trees. It needs the defaults. Garbage uses the
 // share of the client API while that is idle, and the collector runs more often when it is not.
 func (s Settings) GetCacheBytes() int64 {
 	// The base is for the buffers of a few blocks, goroutine stacks and the runtime.
