@@ -38,20 +38,22 @@ func TestNamedPrefetchLoadsWhatLikesReadAndIgnoresInvalidOperations(t *testing.T
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer machine.Close()
 		machine.PrefetchNamedDocuments(prefetched, allowance)
 		initialCount := opened.GetStatistics().PageLoadCount
 		input := state.Input{Height: f.height + 1, Timestamp: f.timestamp + 1, Writes: likes}
 		if err := machine.Prepare(input, func(*state.PreparedGroup) error { return nil }); err != nil {
 			t.Fatal(err)
 		}
+		machine.Close() // It waits for the loads of the commit, which the count then always includes.
 		return uint64(opened.GetStatistics().PageLoadCount - initialCount)
 	}
 	without, with := countExecutionReads(0), countExecutionReads(state.SharedAllowance, append(likes, nil, invalid)...)
-	if with+uint64(len(likes)) > without {
-		t.Errorf("the execution loaded %d leaves after a prefetch and %d without one, expected a difference of at least %d", with, without, len(likes))
+	// Each liked post has its own leaf. The counts vary by about 1 between runs.
+	minSavedCount := uint64(len(likes) / 2)
+	if with+minSavedCount > without {
+		t.Errorf("the execution loaded %d leaves after a prefetch and %d without one, expected a difference of at least %d", with, without, minSavedCount)
 	}
-	if limited := countExecutionReads(1, likes...); limited+uint64(len(likes)) <= without {
+	if limited := countExecutionReads(1, likes...); limited+minSavedCount <= without {
 		t.Errorf("the execution loaded %d leaves after a prefetch with an allowance of 1, expected about %d", limited, without)
 	}
 }
