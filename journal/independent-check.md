@@ -26,12 +26,12 @@ the search for a taken-down text must first find it while it is live, and `check
 
 | Source | Promise | Rule |
 |---|---|---|
-| Brief | An acknowledged write survives crashes, and an empty, old or damaged disk | The final export is the initial data and exactly the writes with a receipt |
-| Brief | No wrong or incomplete answer | Feeds with and without the join index, counts, sums, offsets, top-k, anti-joins, cursors and snapshots equal the model |
-| Brief | A root is at most 5 s old | Its age at the SDK's last check; at most 500 ms in the future |
-| Brief | A session's height never decreases | Also after `Save` and `OpenSession`; two writes to one document keep their order |
-| Brief | A minority refuses writes | No outcome arrives during a partition or a pause of half the voters |
-| Brief | A write is visible within 3 s | From its block's timestamp to the first read, while a quorum serves |
+| Requirements | An acknowledged write survives crashes, and an empty, old or damaged disk | The final export is the initial data and exactly the writes with a receipt |
+| Requirements | No wrong or incomplete answer | Feeds with and without the join index, counts, sums, offsets, top-k, anti-joins, cursors and snapshots equal the model |
+| Requirements | A root is at most 5 s old | Its age at the SDK's last check; at most 500 ms in the future |
+| Requirements | A session's height never decreases | Also after `Save` and `OpenSession`; two writes to one document keep their order |
+| Requirements | A minority refuses writes | No outcome arrives during a partition or a pause of half the voters |
+| Requirements | A write is visible within 3 s | From its block's timestamp to the first read, while a quorum serves |
 | [promises.md](../docs/promises.md) | One root for each height; no honest response fails verification* | Across all clients |
 | | 99.9% of the calls succeed; never 3 s without a new height; each replica serves within 60 s* | While a quorum serves |
 | | No exit, panic or error*; at most twice `memory`*; `check` passes* | Each process |
@@ -69,7 +69,7 @@ the search for a taken-down text must first find it while it is live, and `check
 | Registrars, moderators, recovery keys, write limits, write rules, `period_seconds`, TLS and the admin port | Not in the traffic |
 | Upgrades, `backup`, `restore` with its heights and later takedowns, `import`, S3 and the archive's retention | Not run |
 | Drops, new unique indexes, revisions, the stream's retention and an outbox that has diverged | Not run |
-| The TypeScript and mobile SDKs, load balancers, more than five replicas, and the brief's rates | Not run |
+| The TypeScript and mobile SDKs, load balancers, more than five replicas, and the target rates | Not run |
 | The time without a root after a crash of all replicas | The time limits apply only while a quorum reports that it serves |
 
 ## Promises that are weaker than in 57db603
