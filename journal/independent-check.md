@@ -74,7 +74,7 @@ the search for a taken-down text must first find it while it is live, and `check
 
 ## Promises that are weaker than in 57db603
 
-This compares the documents of that release with those of 6f518570.
+This compares the documents of that release with those of 6f518570. The changelog has since gained the missing rows, and `promises.md` the condition.
 
 | Promise | 57db603 | Now | In the changelog |
 |---|---|---|---|
