@@ -46,6 +46,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [The node store's cache under overload](node-cache.md)
 - [Pruned leaves and adaptive lifetimes](pruned-fragments.md)
 - [The steady state of the node store's cleaner](node-cleaner.md)
+- [An hour under writes](long-run.md)
 - [go-ethereum's path database as a peer on disk](path-database-peer.md)
 - [A cache that is small for its load](cache-admission.md)
 - [The size of the resident index](index-size.md)

@@ -128,7 +128,7 @@ def draw_intervals(arguments: argparse.Namespace) -> Figure:
     minutes = [row["second"] / 60 for row in rows]
     panels = {
         "calls/s": {"writes_per_second": "writes", "feeds_per_second": "feeds"},
-        "p99 of the median second (ms)": {"write_p99_ms": "writes", "read_p99_ms": "feeds"},
+        "median p99 (ms)": {"write_p99_ms": "writes", "read_p99_ms": "feeds"},
         "disk (MB)": {"state_mb": "state", "log_mb": "log"},
         "state on disk (B a document)": {"state_bytes_per_document": None},
         "memory (MiB)": {"resident_mib": "resident", "index_mib": "index with deltas"},
