@@ -97,15 +97,18 @@ the first and the fifth can.
 
 ## Runs
 
-These runs are smaller than the method states. They had their data on tmpfs, and shared 19 vCPUs with other work at a load average of 120 to 180, so their times show little.
+These runs are smaller than the method states. They had their data on tmpfs, and shared 19 vCPUs with other work at a load average of 120 to 180, and for the third 50 to 120, so their times show little.
 
 | Commit | Documents; state; `memory` | Writes/s | Writes | Answers | Lost writes and wrong answers | Longest time to a read | Failed calls with a quorum |
 |---|---|--:|--:|--:|--:|--:|--:|
 | 869ed80d, with fewer faults | 2.7 million; 667 MiB; 420 MiB | 630 | 284,671 | 95,094 | 0 | 1.7 s | **16,655 of 316,498** |
 | 6f518570 | 4.2 million; 856 MiB; 512 MiB | 800 | 227,129 | 78,217 | 0 | 1.8 s | **14,492 of 243,645** |
+| 26fd6431 | The same | 800 | 174,172 | 61,111 | 0 | 1.5 s | 0 of 191,206 |
 
-**Both miss promise 6.** Every failed call was a write, and 99% were refused as `overloaded`, in one period of 40 to 60 s and, in the first run, a short second one. In the long periods the replicas ran the purge of the account deletions,
-which rewrites whole trees, beside an archive snapshot and either a backfill or a new member's catch-up. Certificates continued. The promise assumes spare capacity, which that machine did not have.
+The third run passed all 44 rules, and each detected its corruption. Its slowest recovery took 20 s, and its largest replica had 441 MiB resident.
+
+**The first two miss promise 6.** Every failed call was a write, and 99% were refused as `overloaded`, in one period of 40 to 60 s and, in the first run, a short second one. In the long periods the replicas ran the purge of the account deletions,
+which rewrites whole trees, beside an archive snapshot and either a backfill or a new member's catch-up. Certificates continued. The promise assumes spare capacity, and the third run, with the same load and steps on a less busy machine, had no refusal. No run measured the capacity, so that cause is likely and not proven.
 
 The first run also failed two rules by mistakes of the checker:
 
