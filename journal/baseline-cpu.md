@@ -4,7 +4,7 @@
 
 The [baseline command](store-comparison.md#method) gave 414 to 475 feeds per server CPU second, and the goal is 1,000. The questions were which trees cause the reads, what fills the cache, and which part is still far from its limit.
 
-**The goal is missed by more than half. The changes here gain about 5%**, and save no read. They also stop two ways in which the cache's heap grew beyond its limit.
+**The goal is missed by more than half. The changes here gain 5 to 8% in single runs** with the data in memory files, and save no read. They also reduce two causes of a heap beyond the cache's limit; no long run has checked that.
 
 ## Method
 
@@ -70,6 +70,21 @@ One arena for all blocks, one for inner nodes alone, and a third for blocks of u
 | A commit did not advance its prefetch at a pruned leaf, so that fell behind. Measured together with a prefetch of pruned leaves in the descent, which showed nothing and was dropped | None: 13.7 s against 13.6 | 5.9 s against 6.2, within the noise |
 | **Those and the deltas' blocks, feeds per server CPU second** | **477 against 453** | **525 against 485** |
 | Reads a write in the same runs | 2.78 against 2.80 | 6.63 against 6.62 |
+
+## On the disk
+
+The baseline command alternated between the builds, each time from freshly loaded data, for 35 s after 30 s. **The host was busy, no run held the load, and the result confirms no gain.** A replica that refuses writes gets a better figure.
+
+| Runs 1; 2; 3 | Before: a1844cab | All changes: e6542143 |
+|---|--:|--:|
+| The vCPUs' wait for the host, s | 194; 113; 26 | 254; 266; 28 |
+| Writes/s | 17,467; 18,778; 15,700 | **9,068; 14,481**; 18,117 |
+| Feeds per server CPU second | 444; 405; 397 | 567; 484; 459 |
+| Read p99, ms | 2,195; 45; 40 | 87; 135; 33 |
+| Write p99, s | 3.1; 3.7; 3.5 | 2.4; 2.1; 4.4 |
+| Resident after 63 s, MB | 2,355; 2,361; 2,372 | 2,320; 2,315; 2,336 |
+
+Only the third pair had a similar host, and there the changes took more writes on fewer cores. I take the two low write rates for the host's waits, but no run separated the two.
 
 ## Tried and dropped
 
