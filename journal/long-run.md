@@ -64,3 +64,35 @@ A growing index displaces cached leaves, but their eviction empties no chunk. No
 | The same with loans of at least 2 KiB, which a coalesce returns | At most 66 MiB, and every chunk can be released. It needs the owner of each chunk. Its first version looped forever once an arena had only loans. Not kept |
 
 The hour was not repeated with that change.
+
+## The aged state with the least memory
+
+Two runs without feeds, of 195 and 135 s, took 17,457 and 16,917 writes/s and brought the directory to 100.2 million documents. Then `memory` was set to 1,500 MiB, which is 13 B a document plus 256 MiB.
+These are single runs of commit 204d7adc, with the same vCPUs and neighbors.
+
+**The merge** of the leaves ran without load. It took 175 s, wrote 35 GB, and shrank the index from 2,130 to 451 MiB. The files grew by at most 14%, and ended at 309 B a document.
+The process started at 2,516 MiB and stayed at 1,925, [as is known](index-size.md#open), so it was restarted.
+
+```sh
+SCALE=0.025 REPLICA_CPUS=0-7 GENERATOR_CPUS=8-12 benchmarks/disk.sh data \
+  --samples 0 --run 3 --read-rate 2500 --write-rate 12000 --warm-up 30s --duration 300s --json
+```
+
+| Target | Measured | |
+|---|---|---|
+| 12,000 writes/s | 2,397, on 5.6 cores. The intervals of 30 s without steal had 2,600 to 4,100 | **Missed** |
+| Read p99 of 50 ms | 2.2 s, and 43 ms in the median second. 3,541 of 750,000 reads failed | **Missed** |
+| Resident memory within 1,500 MiB | At most 1,400 | Met |
+| 5 s from `kill -9` to a fresh root, under load | `/ready` after 3.2, 3.0 and 2.9 s. Within 4.2 s, the generator verified thousands of feeds a second, of roots with a p99 age of at most 1.2 s | Met |
+
+A write took 10 to 18 reads, feeds included, against 6 to 9 on [a freshly loaded state](store-comparison.md#100-million-documents-with-the-least-memory) on an idle AMD guest, which took about 7,000 writes/s.
+Loads of leaves had 43% of the CPU time, and checkpoints 3%. The feeds' reads are spread over fewer writes here, so **this does not separate the age from the machine.**
+The index grew from 471 to 543 MiB, of a cache of about 1,100, so the run had not reached a steady state.
+
+Of each restart, 0.6 to 0.9 s opened the index, and 2 s were a sole voter's wait, which hid the replay. The replica then took about 5 s to reach its former write rate.
+Checkpoints came every 1 to 2 s in this run. In the hour they came about every 7 s, so a restart with 64 B a document replays more. That was not measured under load.
+
+## Open
+
+- The hour on an idle machine, with the fix of the cache, and for longer than the log's retention.
+- An aged and a fresh state with the least memory, in alternating runs on one machine.
