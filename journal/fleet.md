@@ -272,7 +272,7 @@ One machine cannot answer these questions, because its replicas share cores, a d
 2. 1,000 voters: do the leader's gateways and cheaper writes hold 5,000 writes/s, and do 301 killed voters return within the limits?
 3. Sixty voters with as much data as their disks take: does the target load hold for 5 minutes?
 
-Commit 15f20b05 has the reports and the page of the page store's runs, with those of 4 voters. The first two questions ran on that commit, for 105 and 225 core-hours.
+Commit 15f20b05 has the reports and the page of the page store's runs, with those of 4 voters. The first two questions ran on that commit, for 105 and 225 core-hours. The third took 265, and [its answer is no](time-use.md#five-minutes-with-loads-ahead-of-both-stages).
 
 | Run | Page store | Node store | Other differences |
 |---|---|---|---|

@@ -182,12 +182,52 @@ Twelve replicas fell behind and served under 500 feeds/s, so the fastest half se
 
 It shortens execution in one row, but the commit is the longer stage in all. One replica that was offered 30,000 writes/s took 20,722, 19,037 and 17,957 without it, and alternately 15,744, 21,155 and 20,530 with it; the host delayed the first of those.
 
+## Five minutes, with loads ahead of both stages
+
+The question: do the [earlier loads](block-pipeline.md#loading-ahead-of-both-stages), which gave one replica 10 to 16%, hold the load for five minutes?
+
+Commit 56e9edc4 ran with 60 million documents in 4,050 MiB, and 120 generators. Twelve replicas lost a core or more to their hosts, so it lies between the two runs above. [fleet.md](../docs/fleet.md#60-voters) has its rates: **13,263 writes/s**, which is a fifth of the limit.
+Intervals of 15 s had 13,000 to 15,100 in the first three minutes, and 10,400 to 13,500 in the last two. One run on other hosts cannot show a gain of that size.
+
+| Milliseconds from the proposal: median of 2996 blocks; slowest 1% | Half of the replicas | 90% | The last |
+|---|--:|--:|--:|
+| Committed | 67; 122 | 82; 148 | 120; 8741 |
+| Executed | 522; 747 | 3864; 7462 | Never |
+| Served | 610; 844 | 3877; 7462 | Never |
+
+| Mean over replicas | Fastest half | Fastest 90% | Slowest 10% | The last, replica 36 |
+|---|--:|--:|--:|--:|
+| Feeds/s | 3553 | 2856 | 454 | 0.0 |
+| Writes executed/s | 13367 | 13405 | 11063 | 6632 |
+| Cores: the replica | 4.9 | 4.8 | 3.5 | 2.3 |
+| Cores: network and other processes | 0.8 | 0.7 | 0.2 | 0 |
+| Cores: taken by the host | 0.3 | 0.6 | 2.5 | 4.4 |
+| Cores: idle | 1.9 | 1.9 | 1.7 | 1.3 |
+| Signature stage busy, % | 7.2 | 7.9 | 8.9 | 9.5 |
+| Execution stage busy, % | 69 | 72 | 69 | 61 |
+| Commit stage busy, % | 83 | 87 | 86 | 78 |
+| Checkpoint in progress, % | 15.1 | 15.8 | 16.2 | 15.0 |
+| Disk busy, % | 73 | 73 | 69 | 73 |
+| Disk reads/s | 40715 | 38138 | 24647 | 14424 |
+| Mean disk read, µs | 1158 | 1290 | 2331 | 3862 |
+| Disk reads a write | 3.0 | 2.8 | 2.2 | 2.2 |
+| Disk writes, MB/s | 45 | 45 | 41 | 31 |
+| Sent to clients, MB/s | 150 | 121 | 19.2 | 0.0 |
+| Sent to peers, MB/s | 2.9 | 2.9 | 3.7 | 1.6 |
+
+**The commit stage still sets the rate, and the pace holds it lower.** Execution is no longer as busy as the commit: 69 against 83% in the fastest half, where it was 79 against 85%. The leader slowed down for lagging voters in 89 of 149 samples.
+The disk delivers 41,000 of its 106,000 reads a second, and 1.9 cores are idle. In profiles of ten replicas, loads take 27% of the CPU time, feeds with their loads 26%, commits 21% and the evictor 6%.
+
+The disks had 25 GB. Two replicas ran out of room in their initial load, and copied 12.6 GB from their peers in 54 and 92 s. The state grew from 14 to 21 GB, and the leader's cleaner had only just begun at the end. So this is no steady state.
+
 ## What stands in the way
+
+Speed work stopped here, at two thirds of the write rate.
 
 | Obstacle | Measurement | Next attempt |
 |---|---|---|
-| The commit stage, which waits for its leaves and then hashes | It is the busier stage in every table. With 128 B a document it is 75% busy at 14,700 writes/s | [Earlier loads](block-pipeline.md#loading-ahead-of-both-stages) gained 10 to 16% on one replica, whose disk is then the limit |
-| Reads a write | 3.4 to 3.7 with the feeds, against the model's 1.6 | Smaller pruned paths, and fewer entries that a like changes |
-| Slow replicas hand their feeds to the quorum | The fastest half serves 3,300 to 3,900 feeds/s in place of 2,500, while it sets the write rate | Spare replicas, or non-voters for the feeds |
-| The pace, once over a quarter lag | Stages at 58 and 67% while half of the writes are refused | Wait only for voters that would then serve their share |
+| Entries that a write changes | 7.4 for each write. Half of all loads keep the three copies of each post current, and even without loads the top number would be [about 710](baseline-cpu.md) | Keep a post's like count in one entry, and pay for it in proof bytes |
+| A read takes over 1 ms in a burst | It is the disk's own queue. A deeper queue and a deeper pipeline [gained nothing](block-pipeline.md#what-gained-nothing) | Local drives, and fewer reads: 3.0 a write with the feeds, against the model's 1.6 |
+| Slow replicas hand their feeds to the quorum | The fastest half serves 3,550 feeds/s in place of 2,500, while it sets the write rate | Spare replicas, or non-voters for the feeds |
+| The pace, once over a quarter lag | On in 60% of the samples, with the commit stage 17% idle | Wait only for voters that would then serve their share |
 | Every replica executes every write | From 5,000 to 14,300 writes/s, feeds per CPU second fall from 1,166 to 557, though the feed rate differs too | [Sharding](sharding.md) |
