@@ -17,7 +17,7 @@ func TestKnownIssueReplayWaitsForTheCacheToLoad(t *testing.T) {
 		block.Timestamp = start.Add(-outage).UnixMicro()
 		gate := preloadGate{deadline: start.Add(maxReplayTime)}
 		if gate.waitForPreload(t.Context(), p, block); time.Since(start) <= maxDelay {
-			t.Errorf("the replay waited only %s, so the known issue may be fixed; measure a restart, and update the README", time.Since(start))
+			t.Errorf("the replay waited only %s, so the known issue may be fixed; measure a restart, and update docs/known-issues.md", time.Since(start))
 		}
 	})
 }

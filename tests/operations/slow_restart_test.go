@@ -35,7 +35,7 @@ func TestKnownIssueRestartOnASlowCoreExceedsTheRecoveryTime(t *testing.T) {
 	requireNoError(t, slow.SetFaults(config.Faults{WriteCost: writeCost}))
 	time.Sleep(time.Until(deadline))
 	if status := f.waitForStatus(slowIndex, "reports", func(api.Status) bool { return true }); status.State == api.Serving {
-		t.Errorf("the replica serves %s after its start, so the known issue may be fixed; measure a restart, and update the README", maxRecoveryTime)
+		t.Errorf("the replica serves %s after its start, so the known issue may be fixed; measure a restart, and update docs/known-issues.md", maxRecoveryTime)
 	}
 	f.waitUntilVoting(slowIndex) // The load has ended.
 }
