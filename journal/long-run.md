@@ -92,6 +92,8 @@ The index grew from 471 to 543 MiB, of a cache of about 1,100, so the run had no
 Of each restart, 0.6 to 0.9 s opened the index, and 2 s were a sole voter's wait, which hid the replay. The replica then took about 5 s to reach its former write rate.
 Checkpoints came every 1 to 2 s in this run. In the hour they came about every 7 s, so a restart with 64 B a document replays more. That was not measured under load.
 
+After those three kills, `proofjoin check` confirmed the certificate and every hash of the 101 million documents. It was stopped after 312 s, before its checks of the indexes and of the log.
+
 ## Open
 
 - The hour on an idle machine, with the fix of the cache, and for longer than the log's retention.
