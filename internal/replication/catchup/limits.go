@@ -4,7 +4,9 @@ import "time"
 
 const (
 	// initialWindowBytes and MaxWindowBytes bound the entries that a catch-up has requested and not received.
-	initialWindowBytes, MaxWindowBytes = 256 << 10, 8 << 20
+	initialWindowBytes = 256 << 10
+	// MaxWindowBytes is the largest window.
+	MaxWindowBytes = 8 << 20
 	// maxPageCount is the number of fetches that share a large window.
 	maxPageCount = 4
 	// MaxPageBytes bounds the size at which a response to a fetch ends.
