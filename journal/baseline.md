@@ -73,3 +73,50 @@ acknowledged the offered 20,000 writes/s to within 0.6%, with a write p99 of 754
 ended at 2,527 feeds/s while the vCPUs waited 626 s for their host, against 12,354 and 10,598 with 140 and 23 s; the host is the likely cause, but no
 run isolated it. The ratio of the medians rose from 4.9 to 6.4 mostly because the baseline's fell from 328 to 266, so the rise from 1,604
 to 1,696, which is far inside the range of the new runs, is not evidence of a gain since a66604e.
+
+## The node store against the first version
+
+Commit 8327606e and the tag alternated on an idle 32-vCPU AMD EPYC guest. Each run had both loads, each on a new cluster, and each binary was its own generator.
+The tag has no `large-app.json`, so both used `social.json`, with 1.25 million documents. [performance.md](../docs/performance.md#feeds-in-memory) has the commands.
+No call failed, and none of the 200 compared answers of a run was wrong.
+
+| Runs 1; 2; 3 | e65f094: 2,500 feeds/s, 20,000 writes/s | 8327606e | e65f094: 7,000 feeds/s, 5,000 writes/s | 8327606e |
+|---|--:|--:|--:|--:|
+| Feeds per server CPU second | 360; 649; 609 | 1,181; 1,298; 1,227 | 917; 1,056; 989 | 4,992; 5,124; 5,082 |
+| Cores of the reading replica | 6.9; 3.8; 4.1 | 2.1; 1.9; 2.0 | 7.6; 6.6; 7.0 | 1.4; 1.4; 1.4 |
+| Read p50, ms | 4.0; 3.1; 3.2 | 1.8; 1.6; 1.7 | 3.0; 2.7; 2.8 | 1.7; 1.6; 1.6 |
+| Read p99, ms | 22; 13; 12 | 10; 8; 9 | 12; 10; 13 | 8; 7; 6 |
+| Write p99, ms | 467; 191; 195 | 201; 212; 194 | 153; 148; 151 | 164; 162; 159 |
+| Proof bytes, median | 66,559; 67,071; 67,071 | 3,663; 3,663; 3,711 | 67,583; 67,583; 68,095 | 3,199; 3,199; 3,215 |
+| Verification, µs | 1,081; 991; 1,008 | 198; 183; 191 | 1,057; 1,020; 1,016 | 173; 169; 168 |
+
+The tag's first run waited 8 s for its host, and the others at most 0.5 s. The tag is twice as fast here as in the runs above, which had 16 times the documents and were longer.
+At 5,000 writes/s its write p99 is about 10 ms lower than the new version's. The search for the highest read rate was not repeated.
+
+## The baseline on disk, before the release
+
+One replica on 8 vCPUs has 40 million documents in 2,400 MiB, and is offered 2,500 feeds/s and 20,000 writes/s; [storage.md](../docs/storage.md#measurements) has the command.
+Each comparison had a new AMD EPYC guest. A version's runs continue on one directory, with `--run` 0, 1 and 2, so no random stream repeats. No read failed, and no answer was compared with the reference model.
+5030a5a5 and 8327606e differ only in tests and documents.
+
+| Runs 1; 2; 3 | 15f20b05 | 5030a5a5 | 57db603 | 8327606e |
+|---|--:|--:|--:|--:|
+| Warm-up; measurement, s | 50; 60 | 50; 60 | 35; 28 | 35; 28 |
+| Wait of the vCPUs for the host, s | **293; 462**; 0.3 | **465**; 32; 8 | 0.3; 0.2; 0.2 | 0.1; 0.2; 0.2 |
+| Million documents at the start | 40.0; 41.5; 42.6 | 40.0; 41.3; 43.2 | 40.0; 40.9; 41.6 | 40.0; 41.2; 42.3 |
+| Writes/s | 15,745; 15,084; 19,020 | 14,324; 20,196; 15,692 | 13,667; 13,697; 12,880 | 20,038; 19,991; 18,895 |
+| Refused calls | 253,825; 278,660; 52,938 | 337,568; 0; 276,013 | 194,419; 182,427; 183,075 | 0; 0; 79,729 |
+| Calls that timed out | 0 | 0 | 34; 35; 0 | 0 |
+| Write p99, s | 3.5; 2.5; 3.7 | 3.7; 0.6; 2.9 | 8.2; 7.3; 3.1 | 0.3; 0.4; 5.3 |
+| Read p50, ms | 4.8; 4.8; 3.8 | 6.5; 3.0; 4.6 | 8.0; 7.6; 7.6 | 2.5; 3.1; 4.4 |
+| Read p99, ms | 72; 104; 19 | 502; 13; 28 | 52; 67; 71 | 11; 14; 29 |
+| Feeds per server CPU second | 483; 453; 430 | 491; 473; 418 | 386; 401; 406 | 518; 460; 405 |
+| Cores | 5.2; 5.5; 5.8 | 5.1; 5.3; 6.0 | 6.5; 6.2; 6.2 | 4.8; 5.5; 6.2 |
+| Reads a write, last interval | 3.1; 3.4; 3.5 | 3.4; 3.0; 3.8 | 4.2; 4.5; 4.9 | 2.5; 3.0; 3.4 |
+| KB written a write, last interval | 3.7; 3.8; 4.1 | 3.6; 3.4; 4.0 | 14; 18; 19 | 2.9; 3.4; 3.3 |
+| Bulk load: s; CPU s | 69; 374 | 56; 326 | | |
+
+- **The changes since 15f20b05 show no gain here.** The host was contended in half of that comparison, and the new version was behind in its only quiet pair, with 0.6 million more documents.
+- **Against 57db603, the medians are 1.46 times the writes**, which the offered rate caps, and 1.15 times the feeds per CPU second. In the third pair the latter were equal.
+- **Each directory slows from run to run.** The reads a write rose by a third while the documents rose by 6%. Growing deltas, which displace cached leaves, are the suspect; no run isolated that.
+  Both third runs refused writes on a quiet host, so 20,000 writes/s is not a lasting rate at this memory.

@@ -133,7 +133,7 @@ Two documented queries need `likes/by_post`, and the pins [buy proof bytes](perf
 
 ### On separate machines
 
-The three runs of five minutes in [performance.md](../docs/performance.md#writes), and its workloads, are from commit `1948562`, before the insertion into leaves. A first run of 35 s at 75,000 writes/s, on `c674b7f`,
+The three runs of five minutes in [performance.md](performance.md#writes), and its workloads, are from commit `1948562`, before the insertion into leaves. A first run of 35 s at 75,000 writes/s, on `c674b7f`,
 executed 55,000 a second with 70 to 90% of each machine's cores busy. So the second limit that a cluster once had is gone, and what remains is CPU time. Both stages were nearly always busy there, and
 the lookups of results were a seventh of execution's own goroutine, so they now run beside those of the documents. That was not measured alone.
 
