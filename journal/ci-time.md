@@ -11,4 +11,4 @@ Its last stage waited for two commands that mostly use one core: the Go SDK's te
 | **`t.Parallel` in the simulations of `relay` and `failover`** | Their tests with real sockets stay serial, and so run before the simulations. `failover` had taken 130 s of CPU time, mostly on one core, also with `-short`. |
 | **Compile the last stage, and install the linter, in the first stage** | No compiler runs beside the clusters of the TypeScript and Kotlin tests. The peers' module moved to the last stage. |
 
-The gain of the whole script was not measured with these changes; the stages' times suggest about 5 minutes. `tests/operations`, at 310 s, is the next limit.
+The whole script then took 10.8 minutes, in one run with a warm build cache. In a fresh clone with that cache, `go test -short ./...` took 63 s. `tests/operations`, at 310 s, is the next limit.

@@ -414,7 +414,7 @@ No run with 512 MiB showed it, because it needs a cache over its limit. 029099f 
 | The same | 029099f | 8 | None of 110,907 failed |
 | Heavy clients, seed 32 | 9d81592 | 4 | `heavy-array-delete` stopped certificates for 4.2 s, with no stall of the recorder. Two earlier runs had 2.0 and 2.2 s. It stays in the default run, and is a known limit. |
 
-Of the rows in [the docs](../docs/promises.md#results), the small cache and the run near the capacity are from 029099f, the 12 voters with heavy clients from d706703, and the separate machines from 5e1c4ae. The rest are from 9d81592.
+Of the rows that the docs then had, the small cache and the run near the capacity are from 029099f, the 12 voters with heavy clients from d706703, and the separate machines from 5e1c4ae. The rest are from 9d81592.
 
 ## The change stream, schema changes and account deletion
 
@@ -428,9 +428,50 @@ One false alarm: a check that was built two minutes before its replica refused 6
 
 ### The check at 1e8f7a7
 
-`docs/promises.md` has its figures. The 110 default kinds passed on 4 and on 12 voters, and so did the directories, the backup and the programs of cc41a0b: a stopped cluster and one killed during a backfill exported the same bytes as before.
+The table below has its figures. The 110 default kinds passed on 4 and on 12 voters, and so did the directories, the backup and the programs of cc41a0b: a stopped cluster and one killed during a backfill exported the same bytes as before.
 
 - **Power loss at 4,000 writes/s failed promise 6**, with and without maintenance. The same load had failed none of 911,786 calls at 5e1c4ae, on other machines, with longer pauses between the faults and without a follower of the stream. Here no call failed through three power losses. From the fourth, at second 85,
   they failed in nearly every period of 5 s, also 30 s after the last restart. Replicas served again 2 to 4 s after a start, and certificates never paused for over 1.2 s. So the capacity was about the load. Whether a commit lowered it, or the growing state and its cleaning did, was not determined.
 - **The halt of the rehearsal is gone.** With the same load and maintenance, the longest time without a certificate fell from 70 s to 1.2 s, and the peak memory from 2.1 GB to 422 MiB.
 - **The read overload gave no verdict on its 8 vCPUs.** One core now answered 21,208 feeds/s, and the generator could send only 60,005, not three times that. A second run, on 17 vCPUs of a slower guest, passed.
+
+The runs in this table are of commit 1e8f7a7, before the release bbfbd88. None lost a write, or accepted a wrong or stale answer. **Two break promise 6**, in bold. Each was made once, on AMD EPYC KVM guests of its own, whose speed differs by up to a factor of 2.
+The exception is the read overload, which had pinned vCPUs of a shared guest and tmpfs: on a guest with 8, its generator could not send three times the capacity, and the run failed for that.
+
+| Run | Voters | vCPUs | Faults | Answers | Applied writes | Longest time to a read | Failed calls | Longest time without a certificate |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Every default kind and overlap | 4 | 5 | 110 | 131,236 | 193,801 | 2.3 s | 2 of 239,731 | 2.4 s |
+| Every default kind and overlap | 12 | 8 | 110 | 222,774 | 230,722 | 2.8 s | 0 of 219,516 | 2.4 s |
+| About 70% of the write capacity | 4 | 8 | 18 | 38,349 | 119,703 | 1.9 s | 0 of 116,201 | 2.0 s |
+| Small cache: 1.6 million disk reads, 481 MB cleaned | 4 | 8 | 24 | 29,005 | 169,470 | 1.1 s | 0 of 168,235 | 1.1 s |
+| Write overload | 4 | 5 | 3 | 18,748 | 5,031 | 1.1 s | 1 of 14,016 | 0.6 s |
+| Read overload: 93 to 120% of the capacity is served | 4 | 17 | 3 | 47,673 | 70,164 | 0.1 s | 0 of 97,936 | 0.2 s |
+| Power loss, 1,000 writes/s with `--maintenance` | 4 | 4 each | 6 | 32,078 | 233,838 | 1.5 s | 1 of 236,086 | 1.5 s |
+| Power loss, 4,000 writes/s | 4 | 8 each | 6 | 34,581 | 755,920 | 1.6 s | **119,637 of 843,932** | 1.2 s |
+| Power loss, 4,000 writes/s with `--maintenance` | 4 | 8 each | 6 | 37,355 | 893,505 | 2.2 s | **112,995 of 973,522** | 1.2 s |
+
+The arguments of `faultcheck run --scale 0.005`, in the order of the rows:
+
+```sh
+--seed 41 --read-rate 60 --write-rate 200 --kinds KINDS
+--seed 45 --replicas 12 --read-rate 50 --write-rate 150 --kinds KINDS
+--seed 36 --read-rate 20 --write-rate 270 --write-cost 2ms --interval 13s --faults 18 \
+  --kinds pause-all,partition-even,kill,kill-all,partition-minority,lag-quorum,slow,partition-minority/empty-disk,kill/lag-all
+--seed 37 --scale 0.05 --memory 128MiB --read-rate 30 --write-rate 600 --interval 3s --faults 24 \
+  --kinds corrupt-state,corrupt-checkpoint,empty-disk,old-disk,kill,kill-all,pause,pause-all,slow,full-disk,partition-minority/empty-disk,member-replace-kill-leader
+--seed 33 --kinds write-overload --faults 3
+--seed 9306 --scale 0.01 --kinds overload --faults 3 --processors 1
+```
+
+Each of the first two rows adds up four runs with consecutive seeds, whose `KINDS` are `'c*,e*,f*,i*,k*,lag*,mixed,old-disk,p*,r*,slow*,t*'`, `'lie-*,member-*'`, `'account-*,schema-*,*/*,*/*/*'` and `'heavy-*'`.
+
+The power loss runs are [on separate machines](../docs/faultcheck.md#on-separate-machines): four replicas and a recorder, about 3 ms apart, with a million documents and `memory` at 256 MiB, under `record --scale 0.2 --read-rate 50 --duration 200s`.
+Each replica lost power in turn, and then all did twice, which dropped the unsynced writes of every file. After its last start, no replica had over 422 MiB resident.
+
+### The default run with the node store
+
+| Commit | Machine | Result |
+|---|---|---|
+| 1b4dc9c, with the page store | Shared | Passed 110 kinds. None of 349,536 calls failed; 2.5 s to a read, 1.9 s without a certificate |
+| 26be9a0 | Shared with other clusters | **Failed**, by delays of up to 4.2 s in 4 of 121 steps. One was [a fault of the relay](bugs/partial-partition-after-replacements.md) |
+| b239fef8, with that fix | Idle | Passed at the first attempt; [the docs](../docs/promises.md#results) have its figures |

@@ -92,20 +92,20 @@ This compares the documents of that release with those of 6f518570. The changelo
 | A cluster of one voter can grow | Yes | No | Yes |
 
 Five known issues of 57db603 are now assumptions in `promises.md`, and so no longer count as issues: the old copy of a first voter, the sole voter's clock, a quorum that needs a wrong clock,
-the lost key of an outgoing voter, and clocks that omit a sleep. The changelog describes partial fixes of the first, third and fifth. The README says that no known issue loses data or answers wrongly, "under the assumptions";
-the first and the fifth can.
+the lost key of an outgoing voter, and clocks that omit a sleep. The changelog describes partial fixes of the first, third and fifth. The first and the fifth can lose data or pass an old root, so the README names them.
 
 ## Runs
 
-These runs are smaller than the method states. They had their data on tmpfs, and shared 19 vCPUs with other work at a load average of 120 to 180, and for the third 50 to 120, so their times show little.
+The first three runs are smaller than the method states. They had their data on tmpfs, and shared 19 vCPUs with other work at a load average of 120 to 180, and for the third 50 to 120, so their times show little.
 
 | Commit | Documents; state; `memory` | Writes/s | Writes | Answers | Lost writes and wrong answers | Longest time to a read | Failed calls with a quorum |
 |---|---|--:|--:|--:|--:|--:|--:|
 | 869ed80d, with fewer faults | 2.7 million; 667 MiB; 420 MiB | 630 | 284,671 | 95,094 | 0 | 1.7 s | **16,655 of 316,498** |
 | 6f518570 | 4.2 million; 856 MiB; 512 MiB | 800 | 227,129 | 78,217 | 0 | 1.8 s | **14,492 of 243,645** |
 | 26fd6431 | The same | 800 | 174,172 | 61,111 | 0 | 1.5 s | 0 of 191,206 |
+| **69f0e6fe, the final code, on an idle machine's disk** | 6 million; `memory` 622 MiB | About 1,200 | 395,153 | 125,717 | 0 | 1.4 s | 0 of 442,656 |
 
-The third run passed all 44 rules, and each detected its corruption. Its slowest recovery took 20 s, and its largest replica had 441 MiB resident.
+The last two runs passed all 44 rules, and each rule detected its corruption. The final one ran once; its writes had a p99 of 8.1 s, outages included. The third's slowest recovery took 20 s, and its largest replica had 441 MiB resident.
 
 **The first two miss promise 6.** Every failed call was a write, and 99% were refused as `overloaded`, in one period of 40 to 60 s and, in the first run, a short second one. In the long periods the replicas ran the purge of the account deletions,
 which rewrites whole trees, beside an archive snapshot and either a backfill or a new member's catch-up. Certificates continued. The promise assumes spare capacity, and the third run, with the same load and steps on a less busy machine, had no refusal. No run measured the capacity, so that cause is likely and not proven.
