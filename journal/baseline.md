@@ -120,3 +120,35 @@ Each comparison had a new AMD EPYC guest. A version's runs continue on one direc
 - **Against 57db603, the medians are 1.46 times the writes**, which the offered rate caps, and 1.15 times the feeds per CPU second. In the third pair the latter were equal.
 - **Each directory slows from run to run.** The reads a write rose by a third while the documents rose by 6%. Growing deltas, which displace cached leaves, are the suspect; no run isolated that.
   Both third runs refused writes on a quiet host, so 20,000 writes/s is not a lasting rate at this memory.
+
+### From equal directories
+
+The two directories had aged unequally, so the comparison with 15f20b05 was repeated on a quiet host. Every run had a new copy of the loaded directory, `--run 0` and 26,000 offered writes/s, for 24 s of warm-up and 20 s.
+
+| Runs 1; 2; 3 | 15f20b05 | 8327606e |
+|---|--:|--:|
+| Writes/s | 22,827; 21,279; 24,326 | No result; 23,459; 26,468 |
+| Refused calls | 65,128; 93,339; 30,195 | 43,284; 0 |
+| Write p99, s | 2.0; 2.1; 3.7 | 1.8; 0.7 |
+| Read p99, ms | 23; 23; 22 | 23; 16 |
+| Feeds per server CPU second | 416; 417; 414 | 398; 426 |
+| Reads a write, last interval | 2.6; 2.7; 2.7 | 2.7; 2.5 |
+
+The new version took 1.10 and 1.09 times the writes in the two complete pairs, but the ranges overlap. So the loss above did not repeat, and a gain is not established. No read failed.
+**Its first run exceeded a timeout of 80 s and left no output**, while the others took 55 to 57 s with the copy. It used the CPU time of a whole run. Whether the copy was slow or a process stalled is not known.
+
+## Three sizes
+
+Commit 8327606e, on an idle AMD EPYC guest, with 65 B a document. The three loads ran at once. Each size then had two runs of 26 s of warm-up and 20 s, at 2,500 feeds/s and 20,000 writes/s, and each ended with `kill -9`.
+[storage.md](../docs/storage.md#three-sizes) has the command and the other rows. No read failed. The sizes with the least memory were not run.
+
+| Runs 1; 2 | 20 million | 40 million | 100 million |
+|---|--:|--:|--:|
+| Refused calls | 52,408; 53,482 | 0; 0 | 0; 0 |
+| Write p99, s | 3.9; 1.9 | 0.3; 0.4 | 0.4; 0.4 |
+| Cores | 6.0; 5.7 | 4.8; 5.5 | 5.0; 5.0 |
+| KB written a write, last interval | 2.9; 3.3 | 2.4; 3.0 | 2.2; 2.1 |
+| Resident MB, at the end | 1,172; 1,171 | 2,369; 2,381 | 6,001; 5,977 |
+| Resident index, MB: after 15 s of run 1; after run 2 | 280; 405 | 511; 695 | 1,187; 1,450 |
+
+The smallest state was the slowest. The fixed parts of `memory` take a larger share of it, and the same writes age it faster. The index grew by 120 to 260 MB in about 1.4 million writes, which supports the suspicion of the deltas above.

@@ -379,3 +379,38 @@ The bundled schema's proof bytes are from a later run, with compact proofs. **Co
 
 With the bundled schema, likes run at 0.76 times IAVL's rate. In two alternating pairs of runs at `-scale 0.25`, that ratio was 1.04 and 0.71, and the first version's
 0.63 and 0.69. A like there changes three trees of likes, three entries of its post and the result of the write, and in a peer two entries.
+
+### A larger state, with 57db603
+
+That release kept trees in pages. These runs have not been repeated since.
+
+One replica has `large-app.json` at scale 0.05, which is 101.5 million documents, in a cgroup of 6,496 MB. That is 64 bytes a document, page cache included.
+The machine is an otherwise idle 32-vCPU AMD EPYC KVM guest, whose disk serves about 90,000 direct reads a second. The replica has 16 vCPUs.
+
+    CGROUP=/sys/fs/cgroup/NAME benchmarks/disk.sh DIRECTORY --samples 0 --read-rate 2500 --write-rate 20000 --warm-up 60s --duration 160s
+
+| 20,000 writes/s and 2,500 feeds/s, one run | Result |
+|---|---|
+| Failed calls | 0 |
+| Read p99; write p99 | 13 ms; 371 ms |
+| Cores | 6.1 |
+| Disk reads for each write, feeds included | 2.1 to 2.3 |
+| Bytes written for each write | 5 to 7 KB before cleaning starts, then 9 to 13 KB |
+| Disk | 20.3 GB after the load, 200 B a document; 31 GB under writes |
+| Inner pages in memory | 1.5 to 1.65 GB |
+| From `kill -9` until `/ready`, with no load meanwhile | 11 s; 19 s after an overload |
+| Bulk load | 180 s and 1,000 CPU seconds |
+
+The run covers two minutes of cleaning, which is not yet its steady state. Every feed was verified, and none was compared with the reference model.
+**The disk is the limit, and the margin is small.** While other work slowed the same machine and its disk served 75,000 reads a second, the replica took 14,600 writes/s and refused the rest.
+
+These loads exceed the capacity. Each is one run of 40 to 300 s, with 2,500 feeds/s unless stated.
+
+| Load | Writes/s acknowledged | Reads a write | Read p99 |
+|---|--:|--:|--:|
+| 32,000 writes/s for 40 s | 26,150 | 2.3 to 2.4 | 36 ms |
+| 30,000 writes/s for 5 minutes, on a contended host | 19,000 | 2.1 to 3.0 | 0.8 s |
+| 20,000 writes/s, `large-app-cold.json` | 16,900 | 3.9 | 2.1 s |
+| 20,000 writes/s, `old-pages.json` at scale 20 | 11,700 | 4.7 to 5.3 | 4.0 s |
+| 20,000 writes/s, `many-quotes.json` at scale 20 | 9,800 | 5.7 to 7.0 | 3.8 s |
+| 10,000 writes/s and 1,250 feeds/s with 20 B a document | 6,500 | 13 to 15 | 88 ms |
