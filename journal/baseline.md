@@ -135,7 +135,17 @@ The two directories had aged unequally, so the comparison with 15f20b05 was repe
 | Reads a write, last interval | 2.6; 2.7; 2.7 | 2.7; 2.5 |
 
 The new version took 1.10 and 1.09 times the writes in the two complete pairs, but the ranges overlap. So the loss above did not repeat, and a gain is not established. No read failed.
-**Its first run exceeded a timeout of 80 s and left no output**, while the others took 55 to 57 s with the copy. It used the CPU time of a whole run. Whether the copy was slow or a process stalled is not known.
+**Its first run exceeded a timeout of 80 s and left no output**, while the others took 55 to 57 s with the copy. It used the CPU time of a whole run. So the comparison was repeated, with the time of each copy.
+
+| Runs 1; 2; 3; 4, on a quiet host | 15f20b05 | 78c0e0b9 |
+|---|--:|--:|
+| Writes/s | 21,987; 21,730; 21,706; 24,575 | 24,125; 25,161; 25,867; 25,766 |
+| Write p99, s | 2.0; 1.9; 1.9; 2.6 | 1.9; 4.6; 1.0; 0.5 |
+| Read p99, ms | 23; 18; 23; 18 | 31; 22; 22; 18 |
+| Feeds per server CPU second | 420; 415; 414; 419 | 399; 404; 402; 435 |
+
+The new version took 1.05 to 1.19 times the writes in every pair, and the offered rate capped its last two. Its feeds per CPU second are 3% lower in the median, with 16% more writes in that time. No read failed and no process stalled.
+The first copy of each directory took 23 and 25 s in place of 9, which is the probable cause of that timeout.
 
 ## Three sizes
 

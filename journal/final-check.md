@@ -7,6 +7,8 @@ four checkers with reference models of their own, and 61 scripts that each repro
 
 All runs had their files in memory, on 19 vCPUs that other tests shared, with a load average of 50 to 200. So they say little about time limits. Every check ran at 869ed80d, and those marked * again with another seed at 46f01588.
 
+**On the final code, 69f0e6fe, 85 of the 86 checks passed again**, time limits included. The other is the upgrade from bbfbd88 in a backfill, and gave no verdict in two attempts: on the less busy machine, that release finished its backfill before the kill.
+
 ## The checkers
 
 Each has four voters, except the state model, which has two. The figures are of one run.

@@ -63,7 +63,8 @@ A growing index displaces cached leaves, but their eviction empties no chunk. No
 | **The small arena takes free extents of the other, once the heap is at its limit** ([baseline-cpu.md](baseline-cpu.md)) | At most 66 MiB. A chunk that has given an extent is never released |
 | The same with loans of at least 2 KiB, which a coalesce returns | At most 66 MiB, and every chunk can be released. It needs the owner of each chunk. Its first version looped forever once an arena had only loans. Not kept |
 
-The hour was not repeated with that change.
+The hour was not repeated with that change. A run of 10 minutes at 69f0e6fe grew 3.7 million documents to 9.3 in 700 MiB, beside other work, at 9,959 writes/s. Its resident memory stayed at 637 to 647 MB from the second minute on.
+The old code did not have that run, so it shows the bound and not the gain.
 
 ## The aged state with the least memory
 
