@@ -104,7 +104,7 @@ func (b *writeBatcher) flush() {
 		batch, start := b.batch, time.Now()
 		b.requestStarts = append(b.requestStarts, start)
 		go func() {
-			b.client.sendBatch(batch)
+			b.client.sendBatch(b.client.background, batch, false)
 			b.mutex.Lock()
 			defer b.mutex.Unlock()
 			index := slices.Index(b.requestStarts, start)
@@ -115,14 +115,14 @@ func (b *writeBatcher) flush() {
 }
 
 // sendBatch finishes every submission within Options.Timeout. The parts of a batch above the limit go one after
-// the other, so that the writes keep their order.
-func (c *Client) sendBatch(batch []*submission) {
-	ctx, cancel := context.WithTimeout(c.background, c.options.Timeout)
+// the other, so that the writes keep their order. isLarge makes small writes travel as one large write does.
+func (c *Client) sendBatch(ctx context.Context, batch []*submission, isLarge bool) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	var ownLimit batchLimit
 	for ; len(batch) > 0; batch = listUnfinished(batch) {
 		part, partBytes := selectPrefix(batch, min(ownLimit.getBytes(), max(c.batchLimit.getBytes(), minInheritedBytes)))
-		err := c.requestResults(ctx, part)
+		err := c.requestResults(ctx, part, isLarge)
 		if err == nil {
 			ownLimit.recordAcceptance(partBytes)
 			c.batchLimit.recordAcceptance(partBytes)
@@ -156,7 +156,7 @@ func isTooLarge(err error) bool { return hasRefusalCode(err, api.TooLarge) }
 
 // requestResults finishes the submissions whose results it gets. Each attempt is for the writes that still lack one.
 // A small write takes one request, whose hedge costs no more than a hedged wait would. A large one is uploaded once.
-func (c *Client) requestResults(ctx context.Context, batch []*submission) error {
+func (c *Client) requestResults(ctx context.Context, batch []*submission, isLarge bool) error {
 	call := failover.Request{Class: failover.Write, Path: api.WritePath, OnFailure: func(_, worst *failover.Failure) {
 		for _, delayed := range batch {
 			delayed.failure.Store(worst)
@@ -166,7 +166,7 @@ func (c *Client) requestResults(ctx context.Context, batch []*submission) error 
 		call.HasFallback = isTooLarge
 	}
 	encode := encodeWrites
-	if slices.ContainsFunc(batch, func(s *submission) bool { return len(s.write.data) > failover.LargeBytes }) {
+	if isLarge || slices.ContainsFunc(batch, func(s *submission) bool { return len(s.write.data) > failover.LargeBytes }) {
 		call.Path, encode = api.ResultsPath, encodeResultWait
 		call.Upload = func() []byte { return encodeWrites(listUnfinished(batch), 0) }
 	}

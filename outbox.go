@@ -19,8 +19,13 @@ var (
 	ErrOutboxDiverged = errors.New("outbox diverged")
 )
 
-// OutboxCanceled is the OutboxOutcome.Reason of an entry that Outbox.Cancel has prevented.
-const OutboxCanceled = "canceled"
+// The values of OutboxOutcome.Reason that no RejectedError has.
+const (
+	// OutboxCanceled is that of an entry that Outbox.Cancel has prevented.
+	OutboxCanceled = "canceled"
+	// OutboxDamaged is that of an entry whose record is damaged or missing. Its label is empty.
+	OutboxDamaged = "damaged"
+)
 
 // Outbox is a durable queue of one account's writes. Each takes effect at most once and in order, and stays until it has a proven
 // outcome, whenever the app is killed and however long it stays away. It is safe for concurrent use.
@@ -31,8 +36,7 @@ type Outbox struct {
 	session *Session
 	account string
 	records storage.Outbox
-	// sender is a semaphore of capacity 1. Its holder alone removes entries or changes the position.
-	sender chan struct{}
+	sender  *storage.Sender
 }
 
 // OutboxEntry is a pending write.
@@ -46,7 +50,9 @@ type OutboxEntry struct {
 // OutboxOutcome is the proven, final outcome of an entry.
 type OutboxOutcome struct {
 	OutboxEntry
-	// Reason is empty if the write was applied. Otherwise it had no effect, and Reason is OutboxCanceled or, with OperationIndex, that of a RejectedError.
+	// Reason is empty if the write was applied. Otherwise it had no effect, and Reason is OutboxCanceled, OutboxDamaged or, with
+	// OperationIndex, that of a RejectedError. The exception is "account_deleted": the deletion of the outbox's account erases the
+	// position with the documents, so an attempt whose response was lost may have applied before it.
 	Reason         string `json:"reason"`
 	OperationIndex int    `json:"operation_index"`
 }
@@ -65,11 +71,14 @@ func (s *Session) GetOutbox(account string) (*Outbox, error) {
 // After ErrStorageFailed, ListPending shows whether the entry exists. After any other error it does not.
 func (o *Outbox) Enqueue(ctx context.Context, label string, operations ...Operation) (sequence uint64, err error) {
 	var encoded []write.Operation
+	var documents []storage.OutboxDocument
 	encode := func(current *schema.Schema) (err error) {
-		encoded, err = encodeOperations(current, operations)
+		if encoded, err = encodeOperations(current, operations); err == nil {
+			documents, err = nameDocuments(current, operations, encoded)
+		}
 		return err
 	}
-	// Each operation has a layout, so the cluster rejects one whose fields a later or an unproven schema has misplaced.
+	// This schema only checks the documents. Flush encodes them by a proven one.
 	c := o.session.client
 	if cached := c.schema.Load(); (cached == nil || encode(cached.schema) != nil) && (c.expectedSchema == nil || encode(c.expectedSchema) != nil) {
 		if err := c.useSchema(ctx, o.session.newReadScope(), encode); err != nil {
@@ -80,6 +89,7 @@ func (o *Outbox) Enqueue(ctx context.Context, label string, operations ...Operat
 	if err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
+	entry.Documents = documents
 	if err := o.session.storage.RunLocked(func() error { return o.records.Append(entry) }); err != nil {
 		return 0, err
 	}
@@ -94,11 +104,16 @@ func explainUnencodedEntry(err error, cached *schemaCache, encode func(*schema.S
 	return fmt.Errorf("%w: by the stored schema, %w; reading the current one failed: %s", ErrInvalidRequest, encode(cached.schema), err.Error())
 }
 
-// ListPending returns the entries without a delivered outcome, in order.
+// ListPending returns the entries without a delivered outcome, in order. It fails while one is damaged, which Flush removes.
 func (o *Outbox) ListPending() (pending []OutboxEntry, err error) {
-	_, err = o.visitEntries(func(entry *storage.OutboxEntry) bool {
-		pending = append(pending, OutboxEntry{entry.Sequence, string(entry.Label)})
-		return true
+	err = o.session.storage.RunLocked(func() error {
+		head, err := o.records.LoadHead()
+		for sequence := head.First; err == nil && sequence < head.Next; sequence++ {
+			var entry *storage.OutboxEntry
+			entry, err = o.records.LoadEntry(sequence)
+			pending = append(pending, OutboxEntry{sequence, string(entry.Label)})
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -106,54 +121,25 @@ func (o *Outbox) ListPending() (pending []OutboxEntry, err error) {
 	return pending, nil
 }
 
-// visitEntries passes the pending entries to visit, until that returns false.
-func (o *Outbox) visitEntries(visit func(*storage.OutboxEntry) bool) (head *storage.OutboxHead, err error) {
-	err = o.session.storage.RunLocked(func() (err error) {
-		if head, err = o.records.LoadHead(); err != nil {
-			return err
-		}
-		for sequence := head.First; sequence < head.Next; sequence++ {
-			if entry, err := o.records.LoadEntry(sequence); err != nil || !visit(entry) {
-				return err
-			}
-		}
-		return nil
-	})
-	return head, err
-}
-
-// Cancel stops further attempts of a pending entry, without a request. Flush then reports it as OutboxCanceled, or as
-// applied if an earlier attempt has succeeded. Cancel does nothing for another sequence number.
+// Cancel stops further attempts of a pending entry, also those of a running Flush, without a request. Flush then reports it as
+// OutboxCanceled, or with the outcome of an earlier attempt. Cancel does nothing for another sequence number.
 func (o *Outbox) Cancel(sequence uint64) error {
 	return o.session.storage.RunLocked(func() error {
-		head, err := o.records.LoadHead()
-		if err != nil || sequence < head.First || sequence >= head.Next {
-			return err
+		if o.sender.AbortAttempt != nil {
+			o.sender.AbortAttempt(sequence)
 		}
-		entry, err := o.records.LoadEntry(sequence)
-		if err != nil {
-			return err
-		}
-		entry.IsCanceled = true
-		return o.records.SaveEntry(entry)
+		return o.records.UpdateEntry(sequence, func(entry *storage.OutboxEntry) { entry.IsCanceled = true })
 	})
 }
 
 // Restart continues a diverged outbox under a new position. Flush then applies each pending entry, also one that a copy of the storage has applied.
 func (o *Outbox) Restart(ctx context.Context) error {
 	return o.runAsSender(ctx, func() error {
-		return o.session.storage.RunLocked(func() error {
-			head, err := o.records.LoadHead()
-			if err != nil {
-				return err
-			}
-			head.RenewPosition()
-			return o.records.SaveHead(head)
-		})
+		return o.session.storage.RunLocked(func() error { return o.records.UpdateHead((*storage.OutboxHead).RenewPosition) })
 	})
 }
 
-// Delete discards the outbox with its pending entries, also if it is damaged. A later Enqueue starts a new one.
+// Delete durably discards the pending entries, also if the outbox is damaged. Sequence numbers then start at 1 again.
 // An entry that was already sent can still apply until its write expires.
 func (o *Outbox) Delete(ctx context.Context) error {
 	return o.runAsSender(ctx, func() error { return o.session.storage.RunLocked(o.records.Delete) })
@@ -161,8 +147,8 @@ func (o *Outbox) Delete(ctx context.Context) error {
 
 func (o *Outbox) runAsSender(ctx context.Context, function func() error) error {
 	select {
-	case o.sender <- struct{}{}:
-		defer func() { <-o.sender }()
+	case o.sender.Semaphore <- struct{}{}:
+		defer func() { <-o.sender.Semaphore }()
 		return function()
 	case <-ctx.Done():
 		return fmt.Errorf("%w: another call is flushing the outbox (%w)", ErrUnavailable, ctx.Err())

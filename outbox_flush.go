@@ -5,9 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
+	"github.com/proofjoin/proofjoin/internal/client/failover"
 	"github.com/proofjoin/proofjoin/internal/client/storage"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // One request carries up to outboxWindowCount entries, which a block executes in order. Secure hardware can take 300 ms for each signature.
@@ -25,83 +29,196 @@ func (o *Outbox) Flush(ctx context.Context, key *Key, handleOutcome func(OutboxO
 		return fmt.Errorf("%w: the key is of account %q, expected %q", ErrInvalidRequest, key.Account, o.account)
 	}
 	return o.runAsSender(ctx, func() error {
-		for flush := (outboxFlush{Outbox: o, key: key, handleOutcome: handleOutcome}); ; {
-			window, err := flush.loadWindow()
-			if err != nil || len(window) == 0 {
+		var sendErr error
+		for flush := (outboxFlush{Outbox: o, key: key}); ; sendErr = flush.runAttempt(ctx) {
+			if isEmpty, err := o.deliverOutcomes(handleOutcome); err != nil || isEmpty {
 				return err
-			}
-			if err = flush.sendWindow(ctx, window); errors.Is(err, errPositionMismatch) {
-				err = flush.followPosition(ctx)
-			}
-			if err != nil {
-				return err
+			} else if sendErr != nil {
+				return sendErr
 			}
 		}
 	})
 }
 
-// errPositionMismatch means that a write found another position than it expected. An earlier attempt has applied, or it overtook its predecessor.
-var errPositionMismatch = errors.New("position mismatch")
+// deliverOutcomes passes on the recorded outcomes, and removes their entries. It needs no network.
+func (o *Outbox) deliverOutcomes(handleOutcome func(OutboxOutcome) error) (isEmpty bool, err error) {
+	for {
+		var first *storage.OutboxEntry
+		head, err := o.visitEntries(func(entry *storage.OutboxEntry) bool {
+			first = entry
+			return false
+		})
+		if err != nil || first == nil || head.Finished == nil {
+			return first == nil, err
+		}
+		outcome := OutboxOutcome{OutboxEntry: OutboxEntry{first.Sequence, string(first.Label)}}
+		if first.Sequence == head.Finished.Sequence {
+			outcome.Reason, outcome.OperationIndex = head.Finished.Reason, head.Finished.OperationIndex
+		}
+		if handleOutcome != nil {
+			if err := handleOutcome(outcome); err != nil {
+				return false, err
+			}
+		}
+		if err := o.session.storage.RunLocked(func() error { return o.records.RemoveFirst(first.Sequence) }); err != nil {
+			return false, err
+		}
+	}
+}
 
-// outboxFlush is one call of Flush.
+// visitEntries passes the pending entries to visit, under the storage's lock, until that returns false. A damaged one is rejected.
+func (o *Outbox) visitEntries(visit func(*storage.OutboxEntry) bool) (head *storage.OutboxHead, err error) {
+	err = o.session.storage.RunLocked(func() (err error) {
+		if head, err = o.records.LoadHead(); err != nil {
+			return err
+		}
+		for sequence := head.First; sequence < head.Next; sequence++ {
+			entry, err := o.records.LoadEntry(sequence)
+			if errors.Is(err, storage.ErrDamaged) {
+				entry, err = &storage.OutboxEntry{Sequence: sequence, Rejection: OutboxDamaged}, nil
+			}
+			if err != nil || !visit(entry) {
+				return err
+			}
+		}
+		return nil
+	})
+	return head, err
+}
+
+// outboxFlush is one call of Flush. Each of its attempts records what it has proven before the next one starts.
 //
 // Invariant: an entry is skipped only while it is the first, and no write follows a skip before the head has it. So if the
 // position is at entry n, all pending entries before n were applied.
 type outboxFlush struct {
 	*Outbox
-	key           *Key
-	handleOutcome func(OutboxOutcome) error
-	// head is as of the last loadWindow, with the Position of the last finished entry.
+	key *Key
+	// head is as of the last loadWindow, and has no finished entry.
 	head *storage.OutboxHead
+	// proven is the schema by which entries are encoded. It is nil before the first attempt.
+	proven *schema.Schema
+	// windowBytes is what the link carried of the last request in a quarter of the timeout. The entries of a request apply all or
+	// none, so the first has only one: the outbox drains over any link that carries its entries singly.
+	windowBytes int
 }
 
-// loadWindow returns the entries of the next request. A canceled one is alone in it.
-func (f *outboxFlush) loadWindow() (window []*storage.OutboxEntry, err error) {
+// runAttempt sends the first pending entries. It returns nil if the next attempt can get further.
+func (f *outboxFlush) runAttempt(ctx context.Context) error {
+	attemptContext, abort := context.WithCancel(ctx)
+	defer abort()
+	window, err := f.loadWindow(abort)
+	if err != nil {
+		return err
+	}
+	request, positions, err := f.signWindow(attemptContext, window)
+	if err == nil {
+		f.sendRequest(attemptContext, request)
+		err = f.recordResults(ctx, request, positions, !isSkipped(window[0]))
+	}
+	if isAborted := attemptContext.Err() != nil && ctx.Err() == nil; isAborted && errors.Is(err, context.Canceled) {
+		return nil
+	}
+	return err
+}
+
+// isSkipped reports whether the position has to pass entry without its operations. A rejection alone is not final, because an
+// attempt from before a kill could still apply.
+func isSkipped(entry *storage.OutboxEntry) bool { return entry.IsCanceled || entry.Rejection != "" }
+
+// loadWindow returns the entries of the next request, for each of which Cancel calls abort. A skipped one is alone in it.
+func (f *outboxFlush) loadWindow(abort func()) (window []*storage.OutboxEntry, err error) {
 	byteCount := 0
 	f.head, err = f.visitEntries(func(entry *storage.OutboxEntry) bool {
-		if byteCount += len(entry.Write); len(window) > 0 && (entry.IsCanceled || byteCount > outboxWindowBytes) {
+		if byteCount += len(entry.Write); len(window) > 0 && (isSkipped(entry) || byteCount > f.windowBytes) {
 			return false
 		}
-		window = append(window, entry)
-		return !entry.IsCanceled && len(window) < outboxWindowCount
+		if window = append(window, entry); isSkipped(entry) {
+			return false
+		}
+		first, last := window[0].Sequence, entry.Sequence
+		f.sender.AbortAttempt = func(sequence uint64) {
+			if first <= sequence && sequence <= last {
+				abort()
+			}
+		}
+		return len(window) < outboxWindowCount
 	})
 	return window, err
 }
 
-// sendWindow finishes the entries of window, up to the first that is not sent or not applied.
-func (f *outboxFlush) sendWindow(ctx context.Context, window []*storage.OutboxEntry) error {
-	if window[0].IsCanceled {
-		return f.skipEntry(ctx, window[0], OutboxCanceled, 0)
+// signWindow returns the writes of a prefix of window, and the position that each entry leaves.
+func (f *outboxFlush) signWindow(ctx context.Context, window []*storage.OutboxEntry) (request []*submission, positions []storage.OutboxPosition, err error) {
+	c := f.session.client
+	if f.proven == nil {
+		if err := c.refreshIf(ctx, f.session.newReadScope(), func() bool { return !c.isSchemaUsable() }); err != nil {
+			return nil, nil, err
+		}
+		// An idle client reads the schema to confirm the time.
+		if _, err := c.chooseExpiry(ctx); err != nil {
+			return nil, nil, err
+		}
+		f.proven = c.schema.Load().schema
 	}
 	var writes [][]write.Operation
-	var positions []storage.OutboxPosition
 	previous := f.head.Position
 	for _, entry := range window {
-		draft, err := write.Parse(entry.Write)
-		if err != nil {
-			return fmt.Errorf("%w: entry %d of the outbox: %w", ErrInvalidStorage, entry.Sequence, err)
+		position, operations := storage.NewOutboxPosition(previous, entry), make([]write.Operation, 1)
+		if entry.Rejection != "" {
+			position.Reason, position.OperationIndex = entry.Rejection, entry.RejectedIndex
+		} else if entry.IsCanceled {
+			position.Reason = OutboxCanceled
+		} else if operations, err = f.encodeEntry(entry, f.proven); err != nil {
+			return nil, nil, err
 		}
-		position := storage.NewOutboxPosition(previous, entry)
-		draft.Operations[0] = write.NewSetPosition(f.head.PositionName, previous, position.Encode())
-		writes, positions, previous = append(writes, draft.Operations), append(positions, position), position.Encode()
+		operations[0] = write.NewSetPosition(f.head.PositionName, previous, position.Encode())
+		writes, positions, previous = append(writes, operations), append(positions, position), position.Encode()
 	}
 	// A signer may ask the user for each write, and the first must not expire meanwhile.
-	pendingWrites, err := f.session.submitPrefix(ctx, f.key, f.session.client.options.WriteLifetime/10, writes)
-	if err != nil {
-		return err
+	request, err = f.session.signPrefix(ctx, f.key, c.options.WriteLifetime/10, writes)
+	return request, positions, err
+}
+
+// sendRequest finishes each submission of request. None is sent again after it has returned.
+func (f *outboxFlush) sendRequest(ctx context.Context, request []*submission) {
+	c, start, byteCount := f.session.client, time.Now(), 0
+	for _, sent := range request {
+		byteCount += len(sent.write.data)
 	}
-	for index, entry := range window[:len(pendingWrites)] {
-		_, err := pendingWrites[index].Wait(ctx)
-		if rejected, isRejected := errors.AsType[*RejectedError](err); isRejected && isRejectionOfEntry(rejected) {
-			return f.skipEntry(ctx, entry, rejected.Reason, max(rejected.OperationIndex-1, 0))
-		} else if err != nil {
-			return classifyOutboxError(err, entry)
-		}
-		if err := f.finishEntry(entry, positions[index]); err != nil {
+	c.sendBatch(ctx, request, byteCount > failover.LargeBytes)
+	f.windowBytes = int(min(float64(byteCount)*float64(c.options.Timeout/4)/float64(time.Since(start)), outboxWindowBytes))
+}
+
+// recordResults records the writes of request that were applied, and then what the first other one proves.
+func (f *outboxFlush) recordResults(ctx context.Context, request []*submission, positions []storage.OutboxPosition, hasOperations bool) error {
+	index := slices.IndexFunc(request, func(sent *submission) bool { return sent.err != nil })
+	if index < 0 {
+		return f.recordPosition(positions[len(request)-1])
+	}
+	if index > 0 {
+		if err := f.recordPosition(positions[index-1]); err != nil {
 			return err
 		}
 	}
-	return nil
+	sequence := positions[index].Sequence
+	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](request[index].err); isUnknown {
+		// That of one attempt is no outcome of the entry.
+		return fmt.Errorf("send entry %d of the outbox: %w", sequence, unknown.Cause)
+	}
+	rejected, isRejected := errors.AsType[*RejectedError](request[index].err)
+	switch {
+	case !isRejected:
+		return request[index].err
+	case hasOperations && isRejectionOfEntry(rejected):
+		return f.recordRejection(ctx, sequence, rejected)
+	case rejected.Reason == write.ConditionFailed.String(), rejected.Reason == write.AccountDeleted.String():
+		if index > 0 {
+			return nil // The head is outdated. The next attempt starts at this entry.
+		}
+		return f.followPosition(ctx, rejected.Reason == write.AccountDeleted.String())
+	case rejected.Reason == write.Expired.String():
+		return fmt.Errorf("%w: the write of entry %d of the outbox expired", ErrUnavailable, sequence)
+	}
+	return fmt.Errorf("%w at entry %d (%s): %s", ErrOutboxBlocked, sequence, rejected.Reason, rejected.description)
 }
 
 // isRejectionOfEntry reports whether the entry's own operations are the lasting cause. Operation 0 is that of the position.
@@ -110,77 +227,67 @@ func isRejectionOfEntry(rejected *RejectedError) bool {
 	return rejected.Reason == write.TooExpensive.String() || rejected.OperationIndex > 0 && !isTemporary
 }
 
-// classifyOutboxError returns no error of one attempt, because the entry has no outcome yet.
-func classifyOutboxError(err error, entry *storage.OutboxEntry) error {
-	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
-		return fmt.Errorf("send entry %d of the outbox: %w", entry.Sequence, unknown.Cause)
-	}
-	rejected, isRejected := errors.AsType[*RejectedError](err)
-	switch {
-	case !isRejected:
-		return err
-	case rejected.Reason == write.ConditionFailed.String():
-		return errPositionMismatch
-	case rejected.Reason == write.Expired.String():
-		return fmt.Errorf("%w: the write of entry %d of the outbox expired", ErrUnavailable, entry.Sequence)
-	}
-	return fmt.Errorf("%w at entry %d (%s): %s", ErrOutboxBlocked, entry.Sequence, rejected.Reason, rejected.description)
+func (f *outboxFlush) recordPosition(reached storage.OutboxPosition) error {
+	return f.recordProgress(&storage.OutboxProgress{Sequence: reached.Sequence, Reason: reached.Reason, OperationIndex: reached.OperationIndex, Position: reached.Encode()})
 }
 
-// skipEntry advances the position without the entry's operations. A rejection alone is not final, because an attempt from
-// before a kill could still apply.
-func (f *outboxFlush) skipEntry(ctx context.Context, entry *storage.OutboxEntry, reason string, operationIndex int) error {
-	position := storage.NewOutboxPosition(f.head.Position, entry)
-	position.Reason, position.OperationIndex = reason, operationIndex
-	pendingWrites, err := f.session.SubmitSequence(ctx, f.key, []write.Operation{write.NewSetPosition(f.head.PositionName, f.head.Position, position.Encode())})
+func (f *outboxFlush) recordProgress(finished *storage.OutboxProgress) error {
+	return f.session.storage.RunLocked(func() error {
+		return f.records.UpdateHead(func(head *storage.OutboxHead) { head.Finished = finished })
+	})
+}
+
+// recordRejection makes the next attempt skip the entry, unless an outdated schema may be the cause. The session is at or above
+// the height of the rejection.
+func (f *outboxFlush) recordRejection(ctx context.Context, sequence uint64, rejected *RejectedError) error {
+	if rejected.Reason == write.InvalidDocument.String() || rejected.Reason == write.UnknownCollection.String() {
+		scope := f.session.newReadScope()
+		scope.isForWrite = true
+		result, err := f.session.client.readSchema(ctx, scope)
+		if err != nil {
+			return err
+		}
+		defer result.Release()
+		if result.schema.Hash != f.proven.Hash {
+			f.proven = result.schema
+			return nil
+		}
+	}
+	return f.session.storage.RunLocked(func() error {
+		return f.records.UpdateEntry(sequence, func(entry *storage.OutboxEntry) {
+			entry.Rejection, entry.RejectedIndex = rejected.Reason, max(rejected.OperationIndex-1, 0)
+		})
+	})
+}
+
+// followPosition records the entries that an earlier attempt has taken the cluster's position past. The session is at or above
+// the height of the rejection.
+func (f *outboxFlush) followPosition(ctx context.Context, isAccountDeleted bool) error {
+	values, err := f.session.FetchPositions(ctx, f.account)
 	if err != nil {
 		return err
 	}
-	if _, err := pendingWrites[0].Wait(ctx); err != nil {
-		return classifyOutboxError(err, entry)
-	}
-	return f.finishEntry(entry, position)
-}
-
-func (f *outboxFlush) finishEntry(entry *storage.OutboxEntry, position storage.OutboxPosition) error {
-	if f.handleOutcome != nil {
-		if err := f.handleOutcome(OutboxOutcome{OutboxEntry{entry.Sequence, string(entry.Label)}, position.Reason, position.OperationIndex}); err != nil {
-			return err
-		}
-	}
-	f.head.Position = position.Encode()
-	return f.session.storage.RunLocked(func() error { return f.records.RemoveFirst(position) })
-}
-
-// followPosition finishes the entries that the cluster's position has passed. The session is at or above the height of the mismatch.
-func (f *outboxFlush) followPosition(ctx context.Context) error {
-	values, err := f.session.FetchPositions(ctx, f.account)
-	value := values[f.head.PositionName]
-	if err != nil || bytes.Equal(value, f.head.Position) {
-		return err
+	value, isFound := values[f.head.PositionName]
+	if isUnchanged := bytes.Equal(value, f.head.Position); isAccountDeleted && (isUnchanged || !isFound) {
+		// No attempt can apply any more, and no skip either.
+		return f.recordProgress(&storage.OutboxProgress{Sequence: f.head.First, Reason: write.AccountDeleted.String(), Position: f.head.Position})
+	} else if isUnchanged {
+		return nil
 	}
 	reached, decodeErr := storage.DecodeOutboxPosition(value)
-	var entries []*storage.OutboxEntry
-	var positions []storage.OutboxPosition
+	var expected storage.OutboxPosition
 	previous := f.head.Position
 	head, err := f.visitEntries(func(entry *storage.OutboxEntry) bool {
-		position := storage.NewOutboxPosition(previous, entry)
-		entries, positions, previous = append(entries, entry), append(positions, position), position.Encode()
+		expected = storage.NewOutboxPosition(previous, entry)
+		previous = expected.Encode()
 		return entry.Sequence < reached.Sequence
 	})
 	if err != nil {
 		return err
 	}
-	last := len(positions) - 1
-	if decodeErr != nil || last < 0 || positions[last].Digest != reached.Digest {
+	if decodeErr != nil || expected.Sequence != reached.Sequence || expected.Digest != reached.Digest {
 		return fmt.Errorf("%w: the cluster's position %q, at entry %d, does not follow from the stored entries %d to %d",
 			ErrOutboxDiverged, head.PositionName, reached.Sequence, head.First, head.Next-1)
 	}
-	positions[last] = reached
-	for index, entry := range entries {
-		if err := f.finishEntry(entry, positions[index]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return f.recordPosition(reached)
 }

@@ -39,11 +39,20 @@ func (s *Session) FetchPositions(ctx context.Context, account string) (map[strin
 //
 // The writes supersede none, and none supersedes them, so the caller must order them by conditions on a position.
 func (s *Session) SubmitSequence(ctx context.Context, key *Key, writes ...[]write.Operation) ([]*PendingWrite, error) {
-	return s.submitPrefix(ctx, key, math.MaxInt64, writes)
+	request, err := s.signPrefix(ctx, key, math.MaxInt64, writes)
+	if err != nil {
+		return nil, err
+	}
+	go s.client.sendBatch(s.client.background, request, false)
+	pendingWrites := make([]*PendingWrite, len(request))
+	for index, sent := range request {
+		pendingWrites[index] = sent.write
+	}
+	return pendingWrites, nil
 }
 
-// submitPrefix is SubmitSequence for the first write, and those whose signing starts within signingTime.
-func (s *Session) submitPrefix(ctx context.Context, key *Key, signingTime time.Duration, writes [][]write.Operation) ([]*PendingWrite, error) {
+// signPrefix returns the unsent submissions of the first write, and of those whose signing starts within signingTime.
+func (s *Session) signPrefix(ctx context.Context, key *Key, signingTime time.Duration, writes [][]write.Operation) (request []*submission, err error) {
 	if err := validateKey(key); err != nil {
 		return nil, err
 	}
@@ -51,8 +60,6 @@ func (s *Session) submitPrefix(ctx context.Context, key *Key, signingTime time.D
 	if err = cmp.Or(err, s.client.trust.CheckConflict()); err != nil {
 		return nil, err
 	}
-	var pendingWrites []*PendingWrite
-	var request []*submission
 	start := time.Now()
 	for index, operations := range writes {
 		if index > 0 && time.Since(start) > signingTime {
@@ -66,8 +73,7 @@ func (s *Session) submitPrefix(ctx context.Context, key *Key, signingTime time.D
 		}
 		pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
 		pending.submission = &submission{write: pending, done: make(chan struct{})}
-		pendingWrites, request = append(pendingWrites, pending), append(request, pending.submission)
+		request = append(request, pending.submission)
 	}
-	go s.client.sendBatch(request)
-	return pendingWrites, nil
+	return request, nil
 }

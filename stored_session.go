@@ -44,6 +44,8 @@ type sessionStorage struct {
 	client *Client
 	// schemaHash is that of the stored schema. The Locks guard it.
 	schemaHash trie.Hash
+	// openedSchema is the one that was stored when the session was opened, or nil.
+	openedSchema *schema.Schema
 }
 
 // OpenSession continues the session in backend, or starts one there. It sends no request.
@@ -85,7 +87,7 @@ func (s *sessionStorage) loadSchema() error {
 	if err != nil {
 		return storage.NewDamageError(schemaRecordName, err)
 	}
-	s.schemaHash = parsed.Hash
+	s.schemaHash, s.openedSchema = parsed.Hash, parsed
 	s.client.schema.CompareAndSwap(nil, &schemaCache{schema: parsed})
 	return nil
 }

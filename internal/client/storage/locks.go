@@ -53,8 +53,16 @@ func (l *Locks) RunLocked(function func() error) error {
 	return function()
 }
 
-// GetSender returns the semaphore of capacity 1 of the outbox of account. It is exclusive only while l is reachable.
-func (l *Locks) GetSender(account string) chan struct{} {
-	sender, _ := l.senders.LoadOrStore(account, make(chan struct{}, 1))
-	return sender.(chan struct{})
+// Sender is what the handles of one outbox share.
+type Sender struct {
+	// Semaphore has capacity 1. Its holder alone removes entries or changes the position.
+	Semaphore chan struct{}
+	// AbortAttempt, unless nil, ends the holder's attempt if that has the entry with this sequence number. The Locks guard it.
+	AbortAttempt func(sequence uint64)
+}
+
+// GetSender returns that of the outbox of account. It is exclusive only while l is reachable.
+func (l *Locks) GetSender(account string) *Sender {
+	sender, _ := l.senders.LoadOrStore(account, &Sender{Semaphore: make(chan struct{}, 1)})
+	return sender.(*Sender)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/verify/codec"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // OutboxHead is the record that lists the entries of an outbox. Saving it is the commit of each change: an entry is
@@ -23,18 +24,53 @@ type OutboxHead struct {
 	Next  uint64 `json:"next"`
 	// Position is the value that the entry before First left. It is empty before the first entry.
 	Position []byte `json:"position"`
+	// Finished, unless nil, has the proven outcomes that still await their delivery.
+	Finished *OutboxProgress `json:"finished,omitempty"`
 }
 
-// RenewPosition makes the pending entries the first of a new position.
-func (h *OutboxHead) RenewPosition() { h.PositionName, h.Position = "outbox-"+rand.Text(), nil }
+// OutboxProgress says that the entry Sequence has the outcome Reason, and that the pending entries before it were applied.
+type OutboxProgress struct {
+	Sequence       uint64 `json:"sequence"`
+	Reason         string `json:"reason,omitempty"`
+	OperationIndex int    `json:"operation_index,omitempty"`
+	// Position is the value that the entry Sequence left.
+	Position []byte `json:"position"`
+}
+
+// RenewPosition makes the unfinished entries the first of a new position.
+func (h *OutboxHead) RenewPosition() {
+	h.PositionName, h.Position = "outbox-"+rand.Text(), nil
+	if h.Finished != nil {
+		h.Finished.Position = nil
+	}
+}
 
 // OutboxEntry is the record of one pending write.
 type OutboxEntry struct {
 	Sequence uint64 `json:"-"`
 	Label    []byte `json:"label"`
-	// Write is the result of write.EncodeDraft. Its first operation stands for the change of the position.
-	Write      []byte `json:"write"`
-	IsCanceled bool   `json:"canceled,omitempty"`
+	// Write is the result of write.EncodeDraft. Its first operation stands for the change of the position. It never changes, and so
+	// identifies the entry in an OutboxPosition, however an attempt encodes it. Its field numbers may not be the cluster's.
+	Write []byte `json:"write"`
+	// Documents has an element for each further operation of Write. An entry of release 39b53940 has none.
+	Documents  []OutboxDocument `json:"documents,omitempty"`
+	IsCanceled bool             `json:"canceled,omitempty"`
+	// Rejection, unless empty, is the proven and lasting reason for which an attempt failed at its operation RejectedIndex.
+	Rejection     string `json:"rejection,omitempty"`
+	RejectedIndex int    `json:"rejected_index,omitempty"`
+}
+
+// OutboxDocument holds the values of an operation by field name. Both maps are nil unless the operation names a document.
+type OutboxDocument struct {
+	Fields map[string]OutboxValue `json:"fields,omitempty"`
+	// Expected is the document whose hash is the operation's condition, if any.
+	Expected map[string]OutboxValue `json:"expected,omitempty"`
+}
+
+// OutboxValue is the value of a field. Value is nil for one that an update removes.
+type OutboxValue struct {
+	Type  schema.Type  `json:"type"`
+	Value schema.Value `json:"value"`
 }
 
 // NewOutboxEntry fails if a write of operations and of the change of the position would exceed a limit, with any key.
@@ -137,8 +173,7 @@ func (o Outbox) LoadEntry(sequence uint64) (*OutboxEntry, error) {
 	return entry, err
 }
 
-// SaveEntry creates or replaces the record of entry.
-func (o Outbox) SaveEntry(entry *OutboxEntry) error {
+func (o Outbox) saveEntry(entry *OutboxEntry) error {
 	return o.records.SaveJSON(o.getEntryName(entry.Sequence), entry)
 }
 
@@ -150,35 +185,64 @@ func (o Outbox) Append(entry *OutboxEntry) error {
 	}
 	entry.Sequence = head.Next
 	head.Next++
-	if err := o.SaveEntry(entry); err != nil {
+	if err := o.saveEntry(entry); err != nil {
 		return err
 	}
 	return o.SaveHead(head)
 }
 
-// RemoveFirst commits that the first entry has left position.
-func (o Outbox) RemoveFirst(position OutboxPosition) error {
+// UpdateHead commits what update makes of the head.
+func (o Outbox) UpdateHead(update func(*OutboxHead)) error {
 	head, err := o.LoadHead()
 	if err != nil {
 		return err
-	} else if head.First != position.Sequence {
-		return fmt.Errorf("%w: the first entry of %q changed from %d to %d while it was sent, expected no other handle of the storage", ErrInvalid, o.name, position.Sequence, head.First)
 	}
-	head.First, head.Position = head.First+1, position.Encode()
+	update(head)
+	return o.SaveHead(head)
+}
+
+// UpdateEntry commits what update makes of a pending entry. It does nothing for another sequence number.
+func (o Outbox) UpdateEntry(sequence uint64, update func(*OutboxEntry)) error {
+	head, err := o.LoadHead()
+	if err != nil || sequence < head.First || sequence >= head.Next {
+		return err
+	}
+	entry, err := o.LoadEntry(sequence)
+	if err != nil {
+		return err
+	}
+	update(entry)
+	return o.saveEntry(entry)
+}
+
+// RemoveFirst commits that the outcome of the first entry, which has this sequence number and is finished, has been delivered.
+func (o Outbox) RemoveFirst(sequence uint64) error {
+	head, err := o.LoadHead()
+	if err != nil {
+		return err
+	} else if head.First != sequence || head.Finished == nil {
+		return fmt.Errorf("%w: the first entry of %q changed from %d to %d while it was sent, expected no other handle of the storage", ErrInvalid, o.name, sequence, head.First)
+	}
+	if head.First++; sequence == head.Finished.Sequence {
+		head.Position, head.Finished = head.Finished.Position, nil
+	}
 	if err := o.SaveHead(head); err != nil {
 		return err
 	}
 	// A kill may have prevented the previous deletion.
-	return errors.Join(o.records.Delete(o.getEntryName(position.Sequence-1)), o.records.Delete(o.getEntryName(position.Sequence)))
+	return errors.Join(o.records.Delete(o.getEntryName(sequence-1)), o.records.Delete(o.getEntryName(sequence)))
 }
 
-// Delete removes the head, and then the entries if the head was intact.
+// Delete commits an empty head, because only a Save is durable, and then removes the entries if the head was intact.
+//
+// An account has few positions. So an outbox without pending entries, none of whose attempts can still apply, passes its own on.
 func (o Outbox) Delete() error {
 	head, loadErr := o.LoadHead()
-	err := o.records.Delete(o.getMarkerName())
-	if err == nil {
-		err = o.records.Delete(o.name)
+	empty := &OutboxHead{PositionName: head.PositionName, First: 1, Next: 1, Position: head.Position}
+	if loadErr != nil || head.First < head.Next {
+		empty.RenewPosition()
 	}
+	err := o.SaveHead(empty)
 	for sequence := head.First - 1; loadErr == nil && err == nil && sequence <= head.Next; sequence++ {
 		err = o.records.Delete(o.getEntryName(sequence))
 	}

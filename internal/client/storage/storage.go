@@ -17,6 +17,8 @@ var (
 	ErrFailed = errors.New("storage failed")
 	// ErrInvalid means that a record is damaged, or is of another cluster or version.
 	ErrInvalid = errors.New("invalid storage")
+	// ErrDamaged accompanies the ErrInvalid of a record that no client can read.
+	ErrDamaged = errors.New("damaged")
 )
 
 // Backend maps names to values. A name has at most 64 lowercase letters, digits and hyphens, and a value is never empty.
@@ -48,7 +50,7 @@ func appendChecksum(destination []byte, name string, content []byte) []byte {
 
 // NewDamageError returns the ErrInvalid of the record with this name.
 func NewDamageError(name string, cause error) error {
-	return fmt.Errorf("%w: record %q is damaged: %w", ErrInvalid, name, cause)
+	return fmt.Errorf("%w: record %q is %w: %w", ErrInvalid, name, ErrDamaged, cause)
 }
 
 // Load returns nil if there is no record with this name.

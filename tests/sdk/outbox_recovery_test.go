@@ -1,0 +1,197 @@
+package sdk
+
+import (
+	"crypto"
+	"crypto/elliptic"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/social"
+)
+
+// loseWriteResponses makes each write execute, and its request fail.
+func (c *fakeCluster) loseWriteResponses() {
+	c.interceptWrites(func(request exchange) ([]byte, error) {
+		_, _ = c.serve(request)
+		return nil, errors.New("connection reset")
+	})
+}
+
+// openAccountOutbox creates the account "ada" with key and writeLimit, and returns its outbox in storage.
+func (c *fakeCluster) openAccountOutbox(storage proofjoin.Storage, key *proofjoin.Key, writeLimit int) *proofjoin.Outbox {
+	c.apply(proofjoin.CreateAccount(proofjoin.Account{Owner: "ada", Keys: []proofjoin.PublicKey{key.PublicKey()}, WriteLimit: writeLimit}))
+	outbox, err := c.startApp(storage, proofjoin.Options{}).GetOutbox("ada")
+	requireSuccess(c.t, err)
+	return outbox
+}
+
+func TestCancelStopsTheAttemptsOfARunningFlush(t *testing.T) {
+	for name, idleTime := range map[string]time.Duration{"while it reads the time": time.Minute, "while it repeats the write": 0} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				storage := newMemoryStorage()
+				outbox, otherHandle := getOutbox(t, cluster.startApp(storage, proofjoin.Options{})), getOutbox(t, cluster.startApp(storage, proofjoin.Options{}))
+				sequence := enqueue(t, outbox, "a", putProfile("ada", "Ada"))
+				cluster.disconnect()
+				time.Sleep(idleTime)
+				time.AfterFunc(3*time.Second, func() {
+					if err := otherHandle.Cancel(sequence); err != nil {
+						t.Error(err)
+					}
+					time.Sleep(time.Second)
+					cluster.intercept(nil)
+				})
+				requireOutcomes(t, outbox, cluster.admin, "a canceled 0")
+				requireName(t, cluster.openSession(proofjoin.Options{}), "")
+			})
+		})
+	}
+}
+
+func TestEntryThatIsCanceledDuringASignatureIsNotSent(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		signer := wrapSigner(generateECDSAKey(t, elliptic.P256()))
+		signMessage, key, signatureCount := signer.signMessage, newSignerKey(t, signer), 0
+		outbox := cluster.openAccountOutbox(newMemoryStorage(), key, 0)
+		signer.signMessage = func(message []byte, options crypto.SignerOpts) ([]byte, error) {
+			if signatureCount++; signatureCount == 2 {
+				requireSuccess(t, outbox.Cancel(3))
+			}
+			return signMessage(message, options)
+		}
+		for _, label := range []string{"a", "b", "c"} {
+			enqueue(t, outbox, label, putProfile("ada", label))
+		}
+		requireOutcomes(t, outbox, key, "a  0", "b  0", "c canceled 0")
+	})
+}
+
+func TestRejectedEntryDoesNotBlockAnAccountWithAWriteLimit(t *testing.T) {
+	for _, writeLimit := range []int{2, 10} {
+		t.Run(fmt.Sprint(writeLimit), func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				const likeCount = 7
+				key := proofjoin.GenerateKey("ada")
+				outbox := cluster.openAccountOutbox(newMemoryStorage(), key, writeLimit)
+				enqueue(t, outbox, "edit", proofjoin.Update("posts", proofjoin.Fields{"id": "absent", "text": "edited"}))
+				for index := range likeCount {
+					enqueue(t, outbox, "like", social.Like("ada", fmt.Sprint(index)))
+				}
+				counts := map[string]int{}
+				for range likeCount + 2 {
+					if err := outbox.Flush(t.Context(), key, func(outcome proofjoin.OutboxOutcome) error {
+						counts[outcome.Reason]++
+						return nil
+					}); err == nil {
+						break
+					}
+					time.Sleep(time.Minute)
+				}
+				if expected := map[string]int{"": likeCount, "condition_failed": 1}; !maps.Equal(counts, expected) {
+					t.Errorf("the outcomes by reason are %v, expected %v", counts, expected)
+				}
+			})
+		})
+	}
+}
+
+func TestOutboxDrainsOverAnUplinkThatCarriesOneEntry(t *testing.T) {
+	for textBytes, bytesPerSecond := range map[int]int{4_000: 4_000, 12_000: 16_000, 16_300: 8_000} {
+		t.Run(fmt.Sprint(textBytes), func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				outbox := getOutbox(t, cluster.startApp(newMemoryStorage(), proofjoin.Options{}))
+				var expected []string
+				for index := range 10 {
+					enqueue(t, outbox, "post", social.PutPost(social.Draft{ID: fmt.Sprint(index), Owner: "ada", Topic: "go", Text: strings.Repeat("x", textBytes)}))
+					expected = append(expected, "post  0")
+				}
+				cluster.limitUplink(bytesPerSecond)
+				requireOutcomes(t, outbox, cluster.admin, expected...)
+			})
+		})
+	}
+}
+
+func TestOutboxOfADeletedAccountDeliversItsOutcomes(t *testing.T) {
+	for name, expected := range map[string][]string{
+		"the handler fails":    {"deletion  0", "late account_deleted 0"},
+		"the response is lost": {"deletion account_deleted 0", "late account_deleted 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				key := proofjoin.GenerateKey("ada")
+				outbox := cluster.openAccountOutbox(newMemoryStorage(), key, 0)
+				enqueue(t, outbox, "deletion", proofjoin.DeleteAccount("ada"))
+				enqueue(t, outbox, "late", social.Like("ada", "p"))
+				expectedError := errDiskFull
+				if name == "the response is lost" {
+					cluster.loseWriteResponses()
+					expectedError = proofjoin.ErrUnavailable
+				}
+				requireClass(t, outbox.Flush(t.Context(), key, func(proofjoin.OutboxOutcome) error { return errDiskFull }), expectedError)
+				cluster.intercept(nil)
+				_, err := cluster.openSession(proofjoin.Options{}).WaitForAccountDeletion(t.Context(), "ada")
+				requireSuccess(t, err)
+				requireOutcomes(t, outbox, key, expected...)
+			})
+		})
+	}
+}
+
+// undeletingStorage loses each Delete, as a power loss can.
+type undeletingStorage struct{ *memoryStorage }
+
+func (undeletingStorage) Delete(string) error { return nil }
+
+func TestDeletedOutboxStaysEmptyAfterAPowerLoss(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		storage := undeletingStorage{newMemoryStorage()}
+		outbox := getOutbox(t, cluster.startApp(storage, proofjoin.Options{}))
+		enqueue(t, outbox, "discarded", putProfile("ada", "Ada"))
+		requireSuccess(t, outbox.Delete(t.Context()))
+		outbox = getOutbox(t, cluster.startApp(storage, proofjoin.Options{}))
+		enqueue(t, outbox, "new", putProfile("bob", "Bob"))
+		requireOutcomes(t, outbox, cluster.admin, "new  0")
+	})
+}
+
+func TestDeletionOfAnEmptyOutboxUsesUpNoPosition(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.startApp(newMemoryStorage(), proofjoin.Options{})
+		outbox := getOutbox(t, session)
+		for range 3 {
+			enqueue(t, outbox, "a", putProfile("ada", "Ada"))
+			cluster.loseWriteResponses()
+			requireClass(t, outbox.Flush(t.Context(), cluster.admin, nil), proofjoin.ErrUnavailable)
+			cluster.intercept(nil)
+			requireOutcomes(t, outbox, cluster.admin, "a  0")
+			requireSuccess(t, outbox.Delete(t.Context()))
+		}
+		if positions, err := session.FetchPositions(t.Context(), "admin"); len(positions) != 1 {
+			t.Errorf("the account has %d positions with error %v, expected 1", len(positions), err)
+		}
+	})
+}
+
+func TestDamagedEntryDoesNotStopTheOthers(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		storage := newMemoryStorage()
+		outbox := getOutbox(t, cluster.startApp(storage, proofjoin.Options{}))
+		for _, label := range []string{"a", "flipped", "missing", "d"} {
+			enqueue(t, outbox, label, putProfile("ada", label))
+		}
+		for name, data := range storage.values {
+			if strings.HasSuffix(name, "-2") {
+				data[len(data)/2] ^= 1
+			} else if strings.HasSuffix(name, "-3") {
+				delete(storage.values, name)
+			}
+		}
+		requireOutcomes(t, outbox, cluster.admin, "a  0", " damaged 0", " damaged 0", "d  0")
+	})
+}
