@@ -18,7 +18,7 @@ import (
 
 // releasedDirectories has a cluster directory and a backup of each release, named by its rules version, with keys that protect
 // nothing. Every later version must open them, so a release adds a directory and never rewrites one.
-var releasedDirectories = []string{"testdata/version-1", "testdata/version-2", "testdata/version-3"}
+var releasedDirectories = []string{"testdata/version-1", "testdata/version-2", "testdata/version-3", "testdata/version-4"}
 
 // releasedProfileCount profiles are in the checkpoint and in the backup, and as many only in the log.
 const releasedProfileCount = 20
