@@ -50,7 +50,7 @@ func newSchemaChange(revision string, current *catalog.Catalog) SchemaChange {
 // WithRevision returns schemaJSON with this "revision", for a file that has none, such as one from version control.
 // The caller states that the file has every change up to that revision.
 func WithRevision(schemaJSON []byte, revision string) ([]byte, error) {
-	parsed, err := schema.Parse(schemaJSON)
+	parsed, err := schema.ParseProposed(schemaJSON)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
@@ -86,7 +86,7 @@ func (s *Session) readNewestCatalog(ctx context.Context, revisionHeight uint64) 
 
 // PlanSchemaChange returns the state that SetSchema(schemaJSON) would start from, and changes nothing.
 func (s *Session) PlanSchemaChange(ctx context.Context, schemaJSON []byte) (SchemaChange, error) {
-	proposed, err := schema.Parse(schemaJSON)
+	proposed, err := schema.ParseProposed(schemaJSON)
 	if err != nil {
 		return SchemaChange{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}

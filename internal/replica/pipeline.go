@@ -240,7 +240,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 			PreviousHash: p.headerHash, NextSignerSetHash: nextSigners.Hash(),
 		},
 		Snapshot: snapshot, Schema: effects.Catalog.Public, position: block.Position, chain: p.chain, nonceRoots: block.content.NonceRoots,
-		schemaChange: schemaChange,
+		Catalog: effects.Catalog, schemaChange: schemaChange,
 	}
 	p.position, p.headerHash = block.Position, root.Header.Hash()
 	p.headers.addHeader(root.Header)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -27,6 +28,8 @@ type Root struct {
 	Header   certificate.Header
 	Snapshot *store.Snapshot
 	Schema   *schema.Schema
+	// Catalog is that whose public schema is Schema.
+	Catalog *catalog.Catalog
 	// EncodedCertificate is set in every Root that leaves this package.
 	EncodedCertificate []byte
 

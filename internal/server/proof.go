@@ -60,7 +60,7 @@ type read struct {
 type exchange struct {
 	pool   *sync.Pool
 	prover store.Prover
-	// tierReader serves the executor's reads that the proof omits.
+	// tierReader serves the reads that the proof omits.
 	tierReader store.Prover
 	executor   query.Executor
 	encoder    delta.Encoder
@@ -236,7 +236,9 @@ func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Ro
 	case plan != nil:
 		err = e.executor.Prove(plan, proven.Arguments, proven.Cursor, &e.prover)
 	case proven.changes != nil:
-		_, err = changes.Read(&e.prover, root.Schema, root.Header.Height, proven.changes)
+		if err = e.checkCollectionNames(root, proven.changes.Collections); err == nil {
+			_, err = changes.Read(&e.prover, root.Schema, root.Header.Height, proven.changes)
+		}
 	case proven.positionsAccount != "":
 		_, err = write.ReadPositions(&e.prover, proven.positionsAccount)
 	}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -18,7 +19,8 @@ import (
 // one step for each kind of job, as a group of its own. The work of a step is measured like that of writes, and sets the
 // number of items of the next one.
 
-// JobsTree maps a jobKind and a name, as a key component, to the state of a job. The empty name has the kind's item limit.
+// JobsTree maps a jobKind and a name, as a key component, to the state of a job. The empty name has the kind's item limit,
+// and from RulesVersion5 on then the name of the job with which its last step started.
 const JobsTree = "$jobs"
 
 const (
@@ -174,8 +176,8 @@ func (b *blockExecution) deferStep(kind jobKind, measuredTicks int) error {
 
 func (o *Options) getStepWorkBytes() int { return o.getMaxGroupBytes() / jobWorkDivisor }
 
-// executeStep continues the jobs of the group's kind in the order of their names, and derives the changes.
-// It changes nothing only if the kind has no leaf.
+// executeStep continues the jobs of the group's kind in the cyclic order of their names, and derives the changes. It starts behind the
+// first job of the last step, so each of n jobs has a whole step in every n. It changes nothing only if the kind has no leaf.
 func (e *execution) executeStep() {
 	limitKey := getJobKey(e.jobKind, nil)
 	storedLimit := e.readLeaf(JobsTree, limitKey)
@@ -185,15 +187,24 @@ func (e *execution) executeStep() {
 		}
 		e.itemLimit = max(e.itemLimit/e.stepDivisor, 1)
 	}
-	keys := trie.Range{Start: trie.AppendPrefixEnd(nil, limitKey), End: []byte{byte(e.jobKind + 1)}}
-	remainingItemCount := e.itemLimit
-	e.recordError(e.snapshot.Tree(JobsTree).Scan(keys, false, func(key []byte, value trie.Value) bool {
+	_, limitLength := binary.Uvarint(storedLimit)
+	previousName, remainingItemCount := storedLimit[limitLength:], e.itemLimit
+	var firstName []byte
+	visitJob := func(key []byte, value trie.Value) bool {
 		j := job{name: bytes.Clone(schema.String.DecodeComponent(key[1:])), state: bytes.Clone(value.GetPart(0).Data), remainingItemCount: remainingItemCount}
+		if firstName == nil && e.rules >= RulesVersion5 {
+			firstName = j.name
+		}
 		e.continueJob(&j)
 		e.writeLeaf(JobsTree, getJobKey(e.jobKind, j.name), j.state)
 		remainingItemCount = min(j.remainingItemCount, remainingItemCount-1)
 		return remainingItemCount > 0 && e.err == nil
-	}))
+	}
+	startKey := trie.AppendPrefixEnd(nil, getJobKey(e.jobKind, previousName))
+	e.recordError(e.snapshot.Tree(JobsTree).Scan(trie.Range{Start: startKey, End: []byte{byte(e.jobKind + 1)}}, false, visitJob))
+	if len(previousName) > 0 && remainingItemCount > 0 && e.err == nil {
+		e.recordError(e.snapshot.Tree(JobsTree).Scan(trie.Range{Start: trie.AppendPrefixEnd(nil, limitKey), End: startKey}, false, visitJob))
+	}
 	e.deriveChanges()
 	if itemCount := e.itemLimit - remainingItemCount; itemCount > 0 {
 		nextLimit := min(itemCount*e.options.getStepWorkBytes()/e.getWorkBytes(), itemCount*jobWorkFactor*e.stepDivisor)
@@ -205,7 +216,7 @@ func (e *execution) executeStep() {
 		if remainingItemCount > 0 {
 			nextLimit = e.itemLimit * e.stepDivisor // The jobs ended before they measured the limit.
 		}
-		e.writeLeaf(JobsTree, limitKey, schema.AppendCount(nil, uint64(max(nextLimit, 1))))
+		e.writeLeaf(JobsTree, limitKey, append(schema.AppendCount(nil, uint64(max(nextLimit, 1))), firstName...))
 	} else if storedLimit != nil {
 		e.writeLeaf(JobsTree, limitKey, nil)
 	}

@@ -23,8 +23,10 @@ const (
 	RulesVersion3 RulesVersion = 3
 	// RulesVersion4 differs from RulesVersion3 as that page lists.
 	RulesVersion4 RulesVersion = 4
+	// RulesVersion5 differs from RulesVersion4 as that page lists.
+	RulesVersion5 RulesVersion = 5
 	// CurrentRulesVersion is the version that this binary proposes.
-	CurrentRulesVersion = RulesVersion4
+	CurrentRulesVersion = RulesVersion5
 )
 
 // The Plain tree, and the key of its one leaf, that holds a version above RulesVersion1 as a uvarint.

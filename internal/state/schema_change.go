@@ -36,7 +36,11 @@ func (e *execution) prepareSchemaChange(operation *write.Operation) (*catalog.Ca
 	if e.rules < RulesVersion4 {
 		return prepareChangeWithoutRevision(e.rules, e.nextCatalog, operation)
 	}
-	proposed, err := schema.Parse(operation.Body)
+	parse := schema.ParseProposed
+	if e.rules < RulesVersion5 {
+		parse = schema.Parse
+	}
+	proposed, err := parse(operation.Body)
 	if err != nil {
 		return nil, err
 	}

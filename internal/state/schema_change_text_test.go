@@ -30,3 +30,23 @@ func TestOnlyEarlierRulesApplyASchemaWithHalfASurrogatePair(t *testing.T) {
 		}
 	}
 }
+
+func TestLimitOfZeroIsRefusedFromRulesVersion5(t *testing.T) {
+	for _, replacement := range [][2]string{
+		{`"owner_field":"owner"`, `"owner_field":"owner","quota":{"max_stored_bytes":0}`},
+		{`"owner_field":"owner"`, `"owner_field":"owner","quota":{"max_operations":0}`},
+		{`"version":1`, `"version":1,"change_stream":{"retention_seconds":0}`},
+		{`"version":1`, `"version":1,"change_stream":{"max_changes":0}`},
+		{`"references":"notes"}`, `"references":"notes"},{"name":"added","type":"string","optional":true,"max_bytes":0}`},
+		{`"references":"notes"}`, `"references":"notes"},{"name":"added","type":"string_array","optional":true,"max_items":0}`},
+		{`"references":"notes"}`, `"references":"notes"},{"name":"added","type":"timestamp","optional":true,"period_seconds":0}`},
+	} {
+		for rules, expected := range map[state.RulesVersion]write.Status{state.RulesVersion4: write.Applied, state.RulesVersion5: write.InvalidSchema} {
+			f := newFixture(t, schematest.Parse(t, notesSchemaJSON), state.Options{})
+			f.rules = rules
+			operation := f.newSetSchemaText(notesSchemaJSON)
+			operation.Body = bytes.Replace(operation.Body, []byte(replacement[0]), []byte(replacement[1]), 1)
+			f.expectStatus(expected, "admin", operation)
+		}
+	}
+}

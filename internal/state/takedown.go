@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -48,8 +49,21 @@ func (e *execution) writeTakedowns() {
 // clearedTreePrefix and the name of a tree, as a key component, map to the height at which a schema change cleared that tree.
 const clearedTreePrefix = '/'
 
+func getClearedTreeKey(treeName string) []byte {
+	return schema.String.AppendComponent([]byte{clearedTreePrefix}, schema.Value(treeName))
+}
+
 func (e *execution) recordClearedTree(treeName string) {
-	e.writeLeaf(takedownsTree, schema.String.AppendComponent([]byte{clearedTreePrefix}, schema.Value(treeName)), binary.AppendUvarint(nil, e.height))
+	e.writeLeaf(takedownsTree, getClearedTreeKey(treeName), binary.AppendUvarint(nil, e.height))
+}
+
+// HasDroppedCollection reports whether a schema change has ever dropped a collection with this name. current is the catalog of reader's state.
+func HasDroppedCollection(reader trie.Reader, current *catalog.Catalog, name string) (bool, error) {
+	if schema.CheckName(name) != nil {
+		return false, nil // The trees of indexes are cleared too.
+	}
+	entries, err := reader.Lookup(nil, takedownsTree, [][]byte{getClearedTreeKey(name)}, trie.AllParts)
+	return err == nil && (len(entries[0].GetPart(0)) > 0 || current.IsClearing(name)), err
 }
 
 // listTreesToPurge returns the trees that may have held bytes of a document that was taken down,

@@ -49,7 +49,8 @@ func TestChangesResumeFromAPositionFileAndFollow(t *testing.T) {
 		t.Fatalf("the stream is %q, expected two changes without the text", output)
 	}
 
-	s.requireFailure(`unknown collection "post"`, "changes $C --collection post")
+	s.requireFailure(`unknown collection \"post\"`, "changes $C --collection post")
+	s.requireFailure(`unknown collection \"post\"`, "changes $C --position-file saved --collection post")
 	s.requireFailure("expected a height, or a position", "changes $C --after yesterday")
 	requireContains(t, s.run("changes $C --position-file "+s.writeFile("edited", "\ufeff0\r\n")), `"kind":"put"`)
 	s.requireFailure("no such file", "changes $C --position-file missing/saved")

@@ -119,9 +119,39 @@ func TestChangeStreamHasATypedErrorBeyondItsRetention(t *testing.T) {
 		t.Fatalf("changes are %q with error %v, expected %q", actual, err, expected)
 	}
 	f.mustWrite(f.admin, proofjoin.Put("notes", proofjoin.Fields{"id": "d"})) // It prunes another change.
-	actual, _, err = followUntil(t.Context(), f.session, proofjoin.ChangeQuery{After: pruned.Oldest, Collections: []string{"notes", "dropped"}}, 2)
+	actual, _, err = followUntil(t.Context(), f.session, proofjoin.ChangeQuery{After: pruned.Oldest, Collections: []string{"notes"}}, 2)
 	if expected := []string{"put c <nil>", "put d <nil>"}; err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("changes are %q with error %v, expected %q", actual, err, expected)
+	}
+}
+
+func TestResumedReaderMayNameADroppedCollectionButNoMisspelledOne(t *testing.T) {
+	t.Parallel()
+	const collectionFormat = `{"name": %q, "primary_key": ["id"], "fields": [{"name": "id", "type": "string", "max_bytes": 8}]}`
+	notes := fmt.Sprintf(collectionFormat, "notes")
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: fmt.Appendf(nil, `{"version": 1, "collections": [%s, `+collectionFormat+`]}`, notes, "old")})
+	page, err := f.session.ReadChanges(t.Context(), proofjoin.ChangeQuery{})
+	requireNoError(t, err)
+	// The task that clears these takes several blocks.
+	var puts []proofjoin.Operation
+	for index := range 1000 {
+		puts = append(puts, proofjoin.Put("old", proofjoin.Fields{"id": fmt.Sprint(index)}))
+	}
+	query := proofjoin.ChangeQuery{After: page.Position, Collections: []string{"notes", "old"}}
+	f.mustWrite(f.admin, puts...)
+	change, err := f.session.FetchSchemaChange(t.Context())
+	requireNoError(t, err)
+	f.mustWrite(f.admin, proofjoin.SetSchema(fmt.Appendf(nil, `{"revision": %q, "version": 1, "drop": ["old"], "collections": [%s]}`, change.Revision, notes)))
+	for range 2 {
+		actual, _, err := followUntil(t.Context(), f.session, query, len(puts)+1)
+		if err != nil || actual[len(puts)] != "drop <nil> <nil>" {
+			t.Fatalf("found %d changes with error %v, expected the puts and the drop", len(actual), err)
+		}
+		requireNoError(t, f.session.WaitForSchemaChange(t.Context()))
+	}
+	query.Collections = []string{"notes", "note"}
+	if _, err := f.session.ReadChanges(t.Context(), query); !errors.Is(err, proofjoin.ErrInvalidRequest) {
+		t.Errorf("error for a misspelled collection is %v, expected %v", err, proofjoin.ErrInvalidRequest)
 	}
 }
 

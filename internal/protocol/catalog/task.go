@@ -97,7 +97,8 @@ func (s *State) HasNewOwnerField() bool {
 	return s.containsTask(func(task Task) bool { return task.Kind == FinishDeletions })
 }
 
-func (s *State) isClearing(treeName string) bool {
+// IsClearing reports whether a ClearTree task remains for the tree with this name.
+func (s *State) IsClearing(treeName string) bool {
 	return s.containsTask(func(task Task) bool { return task.Kind == ClearTree && task.Name == treeName })
 }
 
@@ -113,20 +114,20 @@ func (c *Catalog) isBlocked(task Task) bool {
 	switch task.Kind {
 	case BuildIndex, CheckUnique:
 		index, _ := collection.FindIndex(task.Name)
-		return c.isClearing(index.Tree) || slices.ContainsFunc(index.Columns, func(column schema.Column) bool { return c.isBuildingEmbedded(column.Count) })
+		return c.IsClearing(index.Tree) || slices.ContainsFunc(index.Columns, func(column schema.Column) bool { return c.isBuildingEmbedded(column.Count) })
 	case BuildActivitySets:
 		index, _ := collection.FindIndex(task.Name)
-		return c.hasTask(BuildIndex, task.Collection, task.Name) || c.isClearing(index.GetActivityTree())
+		return c.hasTask(BuildIndex, task.Collection, task.Name) || c.IsClearing(index.GetActivityTree())
 	case CountStoredBytes:
-		return c.isClearing(collection.GetStoredBytesTree())
+		return c.IsClearing(collection.GetStoredBytesTree())
 	case BuildEmbedded:
 		embedded := findEmbedded(collection, task.Name)
-		return c.hasTask(TrimEntries, task.Collection, "") || c.isClearing(embedded.GetCountsTree()) || c.isBuildingEmbedded(collection.Embedded[:embedded.Part-1]...)
+		return c.hasTask(TrimEntries, task.Collection, "") || c.IsClearing(embedded.GetCountsTree()) || c.isBuildingEmbedded(collection.Embedded[:embedded.Part-1]...)
 	case BuildPins:
 		// The parts of the pins follow the embedded values, and copy those of the targets.
 		return c.hasTask(TrimEntries, task.Collection, "") || c.hasTask(BuildIndex, task.Collection, collection.PinIndex.Name) || c.isBuildingEmbedded(collection.Embedded...) ||
 			slices.ContainsFunc(collection.Pins, func(pin *schema.Pin) bool {
-				return c.isClearing(pin.GetOwnReverseTree()) || c.isBuildingEmbedded(pin.Target.Embedded...)
+				return c.IsClearing(pin.GetOwnReverseTree()) || c.isBuildingEmbedded(pin.Target.Embedded...)
 			})
 	default:
 		return false

@@ -17,7 +17,7 @@ import (
 
 // ProtocolVersion identifies the formats of everything that replicas send each other. It also changes
 // with state.CurrentRulesVersion, so that no replica receives a block whose rules it lacks.
-const ProtocolVersion = 4
+const ProtocolVersion = 5
 
 const (
 	// dialTimeout is short because TCP doubles the wait between attempts, and a new dial resets it.

@@ -161,7 +161,7 @@ func TestUnknownProtocolVersionIsRefused(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if reply, err := decodeHello(frame); err != nil || reply.refusal != "protocol version is 5, expected 4" {
+	if reply, err := decodeHello(frame); err != nil || reply.refusal != "protocol version is 6, expected 5" {
 		t.Errorf("reply is %+v with error %v, expected a refusal that names both versions", reply, err)
 	}
 	if _, err := connection.readFrame(maxHelloBytes); err == nil {

@@ -25,7 +25,7 @@ const (
 	backupMagic = "proofjoin backup\n"
 	// backupVersion increases with each rules version of the state, because an earlier
 	// binary would restore trees that it does not maintain.
-	backupVersion = 4
+	backupVersion = 5
 	// firstChecksumVersion is the first version with a checksum.
 	firstChecksumVersion = 4
 )

@@ -25,7 +25,7 @@ const (
 	// numberLength is the number of decimal digits of a sequence number or a height in a name.
 	numberLength = 20
 	// formatVersion increases with each rules version of the state, because an earlier binary would restore trees that it does not maintain.
-	formatVersion = 4
+	formatVersion = 5
 )
 
 // ErrEmpty is the error for an archive without a snapshot.

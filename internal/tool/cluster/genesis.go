@@ -52,7 +52,7 @@ func (o *InitOptions) parseSchema() (*schema.Schema, error) {
 	if o.SchemaJSON == nil {
 		return schema.Parse([]byte(socialschema.JSON))
 	}
-	dataSchema, err := schema.Parse(o.SchemaJSON)
+	dataSchema, err := schema.ParseProposed(o.SchemaJSON)
 	if err != nil || o.IsSchemaInUse {
 		return dataSchema, err
 	}

@@ -43,7 +43,7 @@ func ParseWithReplacement(data []byte) (*Schema, error) {
 	return parseSchema(data, strictjson.DecodeWithReplacement)
 }
 
-func parseSchema(data []byte, decode func(data []byte, maxBytes int, destination any) (*strictjson.File, error)) (*Schema, error) {
+func parseSchema(data []byte, decode func(data []byte, maxBytes int, destination any) (*strictjson.File, error), checks ...func(compiler) error) (*Schema, error) {
 	parsed := &Schema{}
 	file, err := decode(data, MaxSchemaBytes+maxRevisionMemberBytes, &parsed.definition)
 	parsed.Revision = parsed.definition.Revision
@@ -51,8 +51,10 @@ func parseSchema(data []byte, decode func(data []byte, maxBytes int, destination
 	if len(data) > MaxSchemaBytes+getRevisionMemberBytes(parsed.Revision) {
 		err = fmt.Errorf("input has %d bytes, expected at most %d", len(data), MaxSchemaBytes)
 	}
-	if err == nil {
-		err = compiler{parsed, file}.compileSchema()
+	for _, step := range append(checks, compiler.compileSchema) {
+		if err == nil {
+			err = step(compiler{parsed, file})
+		}
 	}
 	if err == nil {
 		parsed.JSON, err = json.Marshal(parsed.definition)
