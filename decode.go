@@ -17,7 +17,8 @@ import (
 //	Author  *User   `proofjoin:",join"`      // a join of the query; an operation ignores it
 //	Draft   bool    `proofjoin:"-"`          // ignored
 //
-// An absent field gives the zero value, so a pointer tells it from an empty one. A json field is
+// An absent field gives the zero value, so a pointer tells it from an empty one. An operation takes a nil
+// or a zero time.Time in an optional field as absent, and Update refuses any other zero there. A json field is
 // decoded by encoding/json, or kept in a json.RawMessage. A join is a slice of rows; a struct, a
 // pointer or a bool for at most one row; or an integer for a count or a sum. A field of the struct
 // that matches nothing or cannot hold its value is an error.

@@ -170,8 +170,8 @@ func encodeOperations(current *schema.Schema, operations []Operation) ([]write.O
 
 // getFields is structs.GetFields without the dropped fields that document leaves absent, as an app from before the drop may.
 // It also returns the placeholders of those fields.
-func getFields(collection *schema.Collection, document any) (fields Fields, placeholders []*schema.Field, err error) {
-	fields, err = structs.GetFields(collection, document)
+func getFields(collection *schema.Collection, document any, isUpdate bool) (fields Fields, placeholders []*schema.Field, err error) {
+	fields, err = structs.GetFields(collection, document, isUpdate)
 	for _, field := range collection.Fields {
 		if input, isNamed := fields[field.Name]; field.IsDropped && isNamed {
 			if value, err := field.Type.Encode(input); err == nil && value == nil {
@@ -194,7 +194,7 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 	}
 	var expected schema.Document
 	if encoded.Condition.Kind == write.IfBodyHash {
-		fields, _, err := getFields(collection, o.expected)
+		fields, _, err := getFields(collection, o.expected, false)
 		if err == nil {
 			expected, err = collection.Encode(fields)
 		}
@@ -203,7 +203,7 @@ func (o Operation) encode(current *schema.Schema) (write.Operation, error) {
 		}
 		encoded.Condition = write.NewBodyCondition(expected.Body)
 	}
-	fields, placeholders, err := getFields(collection, o.document)
+	fields, placeholders, err := getFields(collection, o.document, encoded.Kind == write.Update)
 	if err != nil {
 		return encoded, err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/verify/query"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -137,8 +138,8 @@ func getMapFields(collection *schema.Collection, row map[string]any) (map[string
 }
 
 // GetFields returns the fields of document by name. document is nil, a map with string keys, a struct, or a
-// pointer to a struct.
-func GetFields(collection *schema.Collection, document any) (map[string]any, error) {
+// pointer to a struct. If isUpdate, it refuses a struct with a zero that DecodeRow also gives for an absent field.
+func GetFields(collection *schema.Collection, document any, isUpdate bool) (map[string]any, error) {
 	if fields, isMap := document.(map[string]any); isMap || document == nil {
 		return getMapFields(collection, fields)
 	}
@@ -167,14 +168,32 @@ func GetFields(collection *schema.Collection, document any) (map[string]any, err
 		switch element := value.FieldByIndex(m.Index); {
 		case fields[field.Name] != nil:
 			return nil, m.wrapError(value.Type(), fmt.Errorf("an earlier one also sets %q", field.Name))
-		case !element.IsZero():
+		case !isZero(element):
 			fields[field.Name] = element.Interface()
 		case m.isZeroOmitted:
-		case field.Optional && element.Kind() == reflect.Slice:
+		case field.Optional && isZeroAbsent(element.Type()):
 			fields[field.Name] = nil
+		case field.Optional && isUpdate:
+			return nil, m.wrapError(value.Type(), fmt.Errorf(`it is zero, which can mean that the optional field %q is absent or that it has that value; `+
+				`expected a pointer, or the tag option "omitzero", with which a zero keeps the stored value`, field.Name))
 		default:
 			fields[field.Name] = element.Interface()
 		}
 	}
 	return fields, nil
+}
+
+// isZero also holds for the zero time in any location.
+func isZero(value reflect.Value) bool {
+	return value.IsZero() || value.Type() == reflect.TypeFor[time.Time]() && value.Interface().(time.Time).IsZero()
+}
+
+// isZeroAbsent reports whether Go programs use the zero of goType only for "no value".
+func isZeroAbsent(goType reflect.Type) bool {
+	switch goType.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Map, reflect.Interface:
+		return true
+	default:
+		return goType == reflect.TypeFor[time.Time]()
+	}
 }
