@@ -115,9 +115,15 @@ type PrunedError struct {
 	Oldest Position
 	// RestoreHeight is the height at which the last restore resumed, or 0 if none has recorded it.
 	RestoreHeight uint64
+	// IsBeforeRestore means that After precedes that restore. A copy may then hold undone writes, which no later change removes.
+	IsBeforeRestore bool
 }
 
 func (e *PrunedError) Error() string {
+	if e.IsBeforeRestore {
+		return fmt.Sprintf("%v: position %s precedes the restore at height %d, which may have undone changes before it; discard the copy, and make a new one",
+			ErrNotRetained, e.After, e.RestoreHeight)
+	}
 	return fmt.Sprintf("%v: position is %s, expected at least %s, where the change stream starts; to accept the gap, continue at %s", ErrNotRetained, e.After, e.Start, e.Oldest)
 }
 
@@ -148,9 +154,12 @@ func (s *Session) readChanges(ctx context.Context, query ChangeQuery, window *in
 	}
 	defer result.Release()
 	if result.changes.IsPruned {
-		return nil, &PrunedError{query.After, c.formatPosition(result.changes.Start), c.formatPosition(changes.Position{}), result.changes.RestoreHeight}
+		return nil, &PrunedError{
+			After: query.After, Start: c.formatPosition(result.changes.Start), Oldest: c.formatPosition(changes.Position{}),
+			RestoreHeight: result.changes.RestoreHeight, IsBeforeRestore: after.Height < result.changes.RestoreHeight,
+		}
 	}
-	// A reader that has started must get past the drop of one of its collections.
+	// A reader that has started must get past the drop of one of its collections. Replicas refuse a name that none has ever had.
 	for _, name := range query.Collections {
 		if _, err := result.schema.FindCollection(name); err != nil && !isResumed {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)

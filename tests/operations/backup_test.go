@@ -45,9 +45,11 @@ func TestRestoreKeepsInstalledClientsWorking(t *testing.T) {
 		f.acknowledged = slices.Clone(backedUp)
 		f.requireAcknowledged(0, 3)
 		// A reader of the change stream may have seen the lost writes.
-		if _, err := f.session.ReadChanges(t.Context(), proofjoin.ChangeQuery{After: position}); !errors.Is(err, proofjoin.ErrNotRetained) {
-			t.Fatalf("error is %v, expected %v", err, proofjoin.ErrNotRetained)
+		_, err := f.session.ReadChanges(t.Context(), proofjoin.ChangeQuery{After: position})
+		if pruned, isPruned := errors.AsType[*proofjoin.PrunedError](err); !isPruned || !errors.Is(err, proofjoin.ErrNotRetained) || !pruned.IsBeforeRestore {
+			t.Fatalf("error is %#v, expected a PrunedError of a position before the restore", err)
 		}
+		requireContains(t, err.Error(), "discard the copy")
 	}
 }
 

@@ -127,7 +127,7 @@ func (e *Estimator) getEstimate(now Reading) int64 {
 	return max(wall+e.wallOffset, e.anchor.getEstimate(now))
 }
 
-// GetNewestTimestamp returns the timestamp of the newest root, or 0.
+// GetNewestTimestamp returns the greatest certified timestamp since that of the last nonce exchange, or 0.
 func (e *Estimator) GetNewestTimestamp() int64 {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
@@ -250,5 +250,7 @@ func (e *Estimator) Synchronize(header *certificate.Header, sent, received Readi
 	}
 	e.wallOffset, e.last, e.previous = bound-sent.Wall, exchange{header.Timestamp, received.Monotonic - sent.Monotonic, sent}, e.last
 	e.anchor, e.isWallClockSlow = anchor{bound, sent.Monotonic}, header.Timestamp > received.Wall+Tolerance.Microseconds()
+	// A restore can discard blocks that a wrong clock had dated ahead. Their timestamps would make every later write look expired.
+	e.newestTimestamp = header.Timestamp
 	e.advanceAnchor(header.Timestamp, received.Monotonic)
 }

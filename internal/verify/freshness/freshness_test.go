@@ -92,3 +92,12 @@ func TestFastMonotonicClockDoesNotAccumulate(t *testing.T) {
 		t.Errorf("the estimate leads by %d µs after a day at +500 ppm, expected 0", lead)
 	}
 }
+
+func TestExchangeRefutesTheTimestampsOfBlocksThatARestoreDiscarded(t *testing.T) {
+	var estimator freshness.Estimator
+	estimator.Synchronize(newHeader(origin+3600*second), readTrueClock(0), readTrueClock(second/10))
+	estimator.Synchronize(newHeader(origin+60*second), readTrueClock(60*second), readTrueClock(61*second))
+	if actual := estimator.GetNewestTimestamp(); actual != origin+60*second {
+		t.Errorf("the newest timestamp is %d µs ahead, so each new write would count as expired", actual-origin-60*second)
+	}
+}

@@ -112,3 +112,11 @@ test("a trusted clock that is set right during a sleep drops its correction", ()
   Object.assign(clock, { now: clock.now + 22 * SECOND, wallError: 0, monotonicError: -22 * SECOND });
   assert.equal(time.getEvidence().getMinTimestamp(MAX_AGE), clock.now - MAX_AGE);
 });
+
+test("an exchange refutes the timestamps of blocks that a restore has discarded", () => {
+  const { clock, time, exchangeNonce } = createEstimator(0);
+  exchangeNonce(3600 * SECOND, SECOND / 10);
+  clock.now += 60 * SECOND;
+  const timestamp = exchangeNonce(0, SECOND / 10);
+  assert.equal(time.newestTimestamp, timestamp);
+});

@@ -45,6 +45,7 @@ test("a write that was encoded by a discarded schema changes no other field", as
 
   run("backup", join(directory, "backup"));
   const saved = (await declareNotes("city", "bio")).save();
+  const { position } = await openSession(() => 0, saved).readChanges();
   const operations: Operation[] = [
     { kind: "put", collection: "notes", fields: { id: 1, city: "Bergen" } },
     { kind: "update", collection: "notes", fields: { id: 1, city: "Bergen" } },
@@ -63,6 +64,11 @@ test("a write that was encoded by a discarded schema changes no other field", as
   cluster = await start();
   const session = await declareNotes("bio", "city");
   await update(session, { id: 1, bio: "Sailor" });
+  await assert.rejects(session.readChanges({ after: position }), {
+    name: "PrunedError",
+    isBeforeRestore: true,
+    message: /discard the copy/,
+  });
 
   // On a loaded machine, the restore can outlast the lifetime of these writes.
   for (const write of writes) await assert.rejects(write.send(), { reason: /^(invalid_document|expired)$/ });

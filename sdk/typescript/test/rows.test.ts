@@ -367,3 +367,29 @@ test("the cluster sets a period field, whatever a row says", async () => {
   assert.equal(rows.length, 2);
   for (const { created_at, hour } of rows) assert.equal(hour, `${String(created_at).slice(0, 13)}:00:00Z`);
 });
+
+test("an unknown, missing or mistyped key of an operation is an error, and nothing is sent", async () => {
+  const profile = { kind: "put", collection: "profiles", fields: { id: "shape", owner: "shape", name: "n", bio: "" } };
+  const operations: [unknown, RegExp][] = [
+    [{ ...profile, ifAbsent: true }, /unknown key "ifAbsent"/],
+    [{ ...profile, if: { unchanged: null } }, /if.unchanged is null/],
+    [{ ...profile, if: { absent: true } }, /unknown key "absent"/],
+    [{ ...profile, if: [] }, /if of .* is array/],
+    [{ kind: "put", collection: "profiles" }, /fields of .* is undefined/],
+    [{ kind: "set_recovery_key", owner: "admin", recovery_key: "00" }, /unknown key "recovery_key"/],
+    [{ kind: "set_recovery_key", owner: "admin" }, /recoveryKey of .* is undefined/],
+    [{ kind: "set_roles", owner: "admin", roles: "admin" }, /roles of .* is string/],
+    [{ kind: "set_suspended", owner: "admin", suspended: "false" }, /suspended of .* is string/],
+    [{ kind: "set_write_limit", owner: "admin" }, /writeLimit of .* is undefined/],
+    [null, /an operation is null/],
+  ];
+  const ownSession = client.createSession();
+  for (const [operation, message] of operations)
+    await assert.rejects(ownSession.prepareWrite(admin, [operation as Operation]), { code: "invalid_request", message });
+  assert.deepEqual(ownSession.listUnresolved(), []);
+});
+
+test("an unknown key of the options or of a change query is an error", async () => {
+  assert.throws(() => new Client(clusterJson, { maxAge: 100 } as object), { code: "invalid_request", message: /unknown key "maxAge"/ });
+  await assert.rejects(session.readChanges({ position: "1" } as object), { code: "invalid_request", message: /unknown key "position"/ });
+});

@@ -1,3 +1,4 @@
+import { checkKeys } from "../arguments.js";
 import { hasErrorCode, ProofjoinError, rejectRequest } from "../errors.js";
 import type { Row } from "../query/result.js";
 import { checkCount } from "../query/template.js";
@@ -10,7 +11,7 @@ import {
   listDroppedFields,
   type Position,
   readChanges,
-  readStart,
+  readStatus,
 } from "../verifier/changes.js";
 import { formatTimestamp } from "../verifier/value.js";
 import type { Deadline } from "./deadline.js";
@@ -71,8 +72,17 @@ export class PrunedError extends ProofjoinError {
     readonly start: string,
     /** Continues at the oldest retained change. It follows the pruning, because the next block can prune `start`. */
     readonly oldest: string,
+    /** The height at which the last restore resumed, or 0 if none has recorded it. */
+    readonly restoreHeight = 0,
+    /** True if `after` precedes that restore. A copy may then hold undone writes, which no later change removes. */
+    readonly isBeforeRestore = false,
   ) {
-    super("not_retained", `position is ${after}, expected at least ${start}, where the change stream starts`);
+    super(
+      "not_retained",
+      isBeforeRestore
+        ? `position ${after} precedes the restore at height ${restoreHeight}, which may have undone changes before it; discard the copy, and make a new one`
+        : `position is ${after}, expected at least ${start}, where the change stream starts`,
+    );
   }
 }
 
@@ -104,8 +114,10 @@ function convertRecord(record: ChangeRecord, clusterId: string): Change {
   };
 }
 
-/** Returns a copy that shares no object with its argument. */
-export function copyChangeQuery({ after, collections, omitDocuments, limit }: ChangeQuery): ChangeQuery {
+/** Returns a checked copy that shares no object with `query`. */
+export function copyChangeQuery(query: ChangeQuery): ChangeQuery {
+  checkKeys(query, ["after", "collections", "omitDocuments", "limit"], "the change query");
+  const { after, collections, omitDocuments, limit } = query;
   return { after, collections: collections?.slice(), omitDocuments, limit };
 }
 
@@ -153,9 +165,9 @@ export async function readChangePage(
   const attempt = { isProven: false };
   const reading = reader.readChanges(scope, request, deadline, (schema, proof, height) => {
     attempt.isProven = true;
-    const start = readStart(proof, height);
+    const { start, restoreHeight } = readStatus(proof, height);
     if (request.after && comparePositions(request.after, start) < 0)
-      throw new PrunedError(after ?? "", formatPosition(start, clusterId), oldest);
+      throw new PrunedError(after ?? "", formatPosition(start, clusterId), oldest, restoreHeight, request.after.height < restoreHeight);
     const { records, end, hasMore } = readChanges(proof, schema, height, request.after ?? start, request);
     // A reader that has started must get past the drop of one of its collections.
     if (!text.includes(".")) for (const name of collections) schema.getCollection(name);

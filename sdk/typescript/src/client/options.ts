@@ -1,3 +1,4 @@
+import { checkKeys } from "../arguments.js";
 import type { CryptoProvider } from "../crypto.js";
 import { type ProofjoinError, rejectRequest } from "../errors.js";
 import { checkCount } from "../query/template.js";
@@ -84,7 +85,33 @@ export const DEFAULT_MAX_AGE_MS = 5000;
 /** The largest delay that `setTimeout` accepts. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
+/** The type makes the compiler keep these keys equal to those of `ClientOptions`. */
+const OPTION_KEYS: Readonly<Record<keyof ClientOptions, true>> = {
+  endpoints: true,
+  endpointOrder: true,
+  activeEndpoints: true,
+  maxInFlight: true,
+  maxAgeMs: true,
+  timeoutMs: true,
+  maxAttempts: true,
+  writeLifetimeMs: true,
+  maxWaitMs: true,
+  distrustWallClock: true,
+  trustWallClock: true,
+  noncePerRead: true,
+  getUptimeMs: true,
+  preferVerifiedRoot: true,
+  proofCacheBytes: true,
+  compressResponses: true,
+  expectedSchema: true,
+  crypto: true,
+  fetch: true,
+  clock: true,
+  onFailure: true,
+};
+
 export function resolveLimits(options: ClientOptions) {
+  checkKeys(options, Object.keys(OPTION_KEYS), "options");
   if (options.trustWallClock && options.distrustWallClock)
     rejectRequest("trustWallClock and distrustWallClock are both set, expected at most one");
   if (options.trustWallClock && options.noncePerRead) rejectRequest("trustWallClock and noncePerRead are both set, expected at most one");

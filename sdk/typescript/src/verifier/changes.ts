@@ -74,13 +74,16 @@ function readPosition(reader: Reader): Position {
   return { height: reader.readUint(8), sequence: reader.readUint(8) };
 }
 
-/** Returns the lowest position after which the state at `height` holds every record. */
-export function readStart(proof: Proof, height: number): Position {
+/** Returns the lowest position after which the state at `height` holds every record, and the height of its last restore, or 0. */
+export function readStatus(proof: Proof, height: number): { start: Position; restoreHeight: number } {
   const status = proof.getTree(TREE).lookup(STATUS_KEY, ALL_PARTS);
-  return status ? readPosition(new Reader(getPart(status, 0), TREE)) : { height: height + 1, sequence: 0 };
+  if (!status) return { start: { height: height + 1, sequence: 0 }, restoreHeight: 0 };
+  const restorePart = getPart(status, 1);
+  const restoreHeight = restorePart.length > 0 ? new Reader(restorePart, TREE).readUint(8) : 0;
+  return { start: readPosition(new Reader(getPart(status, 0), TREE)), restoreHeight };
 }
 
-/** Returns the page of `request` that starts at `after`, which is not before `readStart`. */
+/** Returns the page of `request` that starts at `after`, which is not before the start in `readStatus`. */
 export function readChanges(proof: Proof, schema: Schema, height: number, after: Position, request: ChangeRequest): ProvenChanges {
   const { collections, omitsDocuments, limit, window = 0 } = request;
   const [factor, maxLookupCount] = [Math.max(window, 1), Math.max(2 * window, 1) * MAX_PAGE_LOOKUP_COUNT];

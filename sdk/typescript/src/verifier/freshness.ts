@@ -87,7 +87,7 @@ export class Evidence {
  * later epoch resets it, because the keys that signed its times have retired.
  */
 export class TimeEstimator {
-  /** The greatest certified timestamp. */
+  /** The greatest certified timestamp since that of the last nonce exchange. */
   newestTimestamp = 0;
   private epoch = 0;
   private wallOffset = 0;
@@ -186,6 +186,8 @@ export class TimeEstimator {
     this.wallOffset = bound - sent.wall;
     this.exchanges = [{ timestamp, sent, duration }, ...this.exchanges.slice(0, 1)];
     this.anchor = { time: bound, monotonic: sent.monotonic };
+    // A restore can discard blocks that a wrong clock had dated ahead. Their timestamps would make every later write look expired.
+    this.newestTimestamp = timestamp;
     this.advanceAnchors(timestamp);
   }
 

@@ -18,6 +18,7 @@ import { isObject } from "../verifier/json.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
 import { encodeLayout } from "./layout.js";
+import { checkOperationShape } from "./operation_shape.js";
 
 /** `unchanged` holds the whole stored document. As in `fields`, a key that is not a field, such as a join, is an error. */
 export type WriteCondition = "absent" | "present" | { readonly unchanged: Fields };
@@ -75,8 +76,6 @@ const KIND_NUMBERS: Readonly<Record<Operation["kind"], number>> = {
   delete_account: 17,
   increment: 19,
 };
-const KINDS = Object.keys(KIND_NUMBERS);
-const DOCUMENT_KINDS: readonly Operation["kind"][] = ["put", "update", "upsert", "increment", "import", "delete", "takedown", "check"];
 const MAX_OPERATION_COUNT = 1000;
 const MAX_KEY_BYTES = 1024;
 const MAX_ACCOUNT_LIST_LENGTH = 16;
@@ -94,9 +93,14 @@ export interface EncodedOperations {
   readonly conflicts: readonly string[];
 }
 
-/** Returns a copy that shares no object with `operation`. It needs no schema, so a write can take it before its first `await`. */
+function isDocumentOperation(operation: Operation): operation is DocumentOperation {
+  return "collection" in operation && typeof operation.collection === "string";
+}
+
+/** Returns a checked copy that shares no object with `operation`. It needs no schema, so a write can take it before its first `await`. */
 export function copyOperation(operation: Operation): Operation {
-  if ("collection" in operation) {
+  checkOperationShape(operation);
+  if (isDocumentOperation(operation)) {
     const condition = isObject(operation.if) ? { if: { unchanged: copyFields(operation.if.unchanged) } } : {};
     return { ...operation, fields: copyFields(operation.fields), ...condition };
   }
@@ -113,18 +117,12 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
   const targets = new Set<string>();
   const conflicts = new Set<string>();
   for (const operation of operations) {
-    if (!KINDS.includes(operation.kind))
-      rejectRequest(`an operation has kind ${JSON.stringify(operation.kind)}, expected one of ${KINDS.join(", ")}`);
-    const needsCollection = DOCUMENT_KINDS.includes(operation.kind);
-    const hasCollection = "collection" in operation;
-    if (hasCollection !== needsCollection)
-      rejectRequest(`an operation of kind ${operation.kind} has ${hasCollection ? "a collection, expected none" : "no collection"}`);
     writer.writeByte(KIND_NUMBERS[operation.kind]);
     if (operation.kind === "set_schema") {
       if (operations.length > 1) rejectRequest(`set_schema is one of ${operations.length} operations, expected the only one`);
       writer.writePrefixed(encodeUtf8(operation.schemaJson)).writeByte(0);
       for (const names of [targets, conflicts]) names.add("$schema");
-    } else if ("collection" in operation) {
+    } else if (isDocumentOperation(operation)) {
       const key = writeDocumentOperation(writer, schema.getCollection(operation.collection), operation, sha256);
       if (operation.kind === "check") continue;
       // No primary key is a prefix of another, so the name with a "+" is that of no document.
@@ -137,7 +135,7 @@ export function encodeOperations(schema: Schema, operations: readonly Operation[
       for (const names of [targets, conflicts]) names.add(`/${operation.owner}`);
     }
   }
-  const version = operations.some((operation) => "collection" in operation || operation.kind === "set_schema") ? 2 : 1;
+  const version = operations.some((operation) => isDocumentOperation(operation) || operation.kind === "set_schema") ? 2 : 1;
   return { version, bytes: writer.finish(), targets: [...targets], conflicts: [...conflicts] };
 }
 

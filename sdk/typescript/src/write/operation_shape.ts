@@ -1,0 +1,57 @@
+// The keys of each kind of operation. An unknown, missing or mistyped one would otherwise stand for a default, such as no condition.
+import { checkKeys, describeType } from "../arguments.js";
+import { rejectRequest } from "../errors.js";
+import { isObject } from "../verifier/json.js";
+import type { Operation } from "./operation.js";
+
+/** Maps each key to the results of `describeType` that it allows. */
+type Shape = Readonly<Record<string, readonly string[]>>;
+
+const DOCUMENT: Shape = { collection: ["string"], fields: ["object"], if: ["string", "object", "null", "undefined"] };
+const ACCOUNT: Shape = { owner: ["string"] };
+const KEY_CHANGE: Shape = { ...ACCOUNT, keys: ["array"] };
+
+const SHAPES: Readonly<Record<Operation["kind"], Shape>> = {
+  put: DOCUMENT,
+  update: DOCUMENT,
+  upsert: DOCUMENT,
+  increment: DOCUMENT,
+  import: DOCUMENT,
+  delete: DOCUMENT,
+  takedown: DOCUMENT,
+  check: DOCUMENT,
+  create_account: {
+    ...KEY_CHANGE,
+    recoveryKey: ["string", "null", "undefined"],
+    roles: ["array", "null", "undefined"],
+    suspended: ["boolean", "null", "undefined"],
+    writeLimit: ["number", "null", "undefined"],
+  },
+  add_keys: KEY_CHANGE,
+  revoke_keys: KEY_CHANGE,
+  replace_keys: KEY_CHANGE,
+  set_recovery_key: { ...ACCOUNT, recoveryKey: ["string", "null"] },
+  set_roles: { ...ACCOUNT, roles: ["array"] },
+  set_suspended: { ...ACCOUNT, suspended: ["boolean"] },
+  set_write_limit: { ...ACCOUNT, writeLimit: ["number"] },
+  delete_account: ACCOUNT,
+  set_schema: { schemaJson: ["string"] },
+};
+
+/** Throws unless `operation` has the keys and the types that `Operation` declares. */
+export function checkOperationShape(operation: unknown): void {
+  if (!isObject(operation)) rejectRequest(`an operation is ${describeType(operation)}, expected an object`);
+  const { kind, ...members } = operation;
+  const shape = Object.entries(SHAPES).find(([name]) => name === kind)?.[1];
+  if (!shape) rejectRequest(`an operation has kind ${JSON.stringify(kind)}, expected one of ${Object.keys(SHAPES).join(", ")}`);
+  const description = `an operation of kind ${String(kind)}`;
+  checkKeys(members, Object.keys(shape), description);
+  for (const [key, types] of Object.entries(shape)) {
+    const type = describeType(operation[key]);
+    if (!types.includes(type)) rejectRequest(`${key} of ${description} is ${type}, expected ${types.join(" or ")}`);
+  }
+  const condition = operation["if"];
+  if (!isObject(condition)) return;
+  checkKeys(condition, ["unchanged"], "if");
+  if (!isObject(condition["unchanged"])) rejectRequest(`if.unchanged is ${describeType(condition["unchanged"])}, expected a stored row`);
+}
