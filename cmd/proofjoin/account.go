@@ -22,13 +22,12 @@ type accountChange struct {
 
 func newAccountCommand() *cobra.Command {
 	group := newCommandGroup("account", "Create and delete accounts, and manage their keys, roles and limits",
-		newAccountCreateCommand(), newAccountDeleteCommand(), newAccountKeygenCommand(), newAccountShowCommand())
+		newAccountCreateCommand(), newAccountRolesCommand(), newAccountDeleteCommand(), newAccountKeygenCommand(), newAccountShowCommand())
 	for _, change := range []accountChange{
 		{"add-key", "PUBLIC_KEY...", "Let more keys sign for an account", cobra.MinimumNArgs(2), withPublicKeys(proofjoin.AddKeys)},
 		{"revoke-key", "PUBLIC_KEY...", "Remove keys from an account", cobra.MinimumNArgs(2), withPublicKeys(proofjoin.RevokeKeys)},
 		{"replace-keys", "PUBLIC_KEY...", "Replace all keys of an account, to rotate them or to recover it", cobra.MinimumNArgs(2), withPublicKeys(proofjoin.ReplaceKeys)},
 		{"set-recovery-key", "[PUBLIC_KEY]", "Set or remove the key that can only replace an account's keys", cobra.RangeArgs(1, 2), withPublicKeys(buildRecoveryKeyChange)},
-		{"set-roles", "[ROLE...]", "Replace the roles of an account", cobra.MinimumNArgs(1), buildRoleChange},
 		{"set-limit", "OPERATIONS_PER_MINUTE", "Limit the writes of an account; 0 removes the limit", cobra.ExactArgs(2), buildLimitChange},
 		{"suspend", "", "Reject every write of an account", cobra.ExactArgs(1), withSuspension(true)},
 		{"reinstate", "", "End the suspension of an account", cobra.ExactArgs(1), withSuspension(false)},
@@ -82,10 +81,6 @@ func buildRecoveryKeyChange(owner string, keys ...proofjoin.PublicKey) proofjoin
 	return proofjoin.SetRecoveryKey(owner, &keys[0])
 }
 
-func buildRoleChange(owner string, roles []string) (proofjoin.Operation, error) {
-	return proofjoin.SetRoles(owner, roles...), nil
-}
-
 func buildLimitChange(owner string, operands []string) (proofjoin.Operation, error) {
 	limit, err := strconv.ParseUint(operands[0], 10, 31)
 	if err != nil {
@@ -104,8 +99,11 @@ func newAccountCreateCommand() *cobra.Command {
 		Example: "  proofjoin account create --cluster c/cluster.json --key c/admin.key alice --out alice.key",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return write.runWrite(command, func(*proofjoin.Session) (proofjoin.Operation, error) {
+			return write.runWrite(command, func(session *proofjoin.Session) (proofjoin.Operation, error) {
 				keys, err := parsePublicKeys(publicKeys)
+				if err == nil {
+					err = checkRoles(command, session, roles)
+				}
 				if err == nil && outputPath != "" {
 					var key *proofjoin.Key
 					if key, err = loadOrCreateKey(outputPath, arguments[0]); err == nil {

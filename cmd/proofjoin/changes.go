@@ -73,7 +73,7 @@ func (f *changesFlags) loadPosition() error {
 	return nil
 }
 
-// printChanges saves a position only after the changes before it are written, so a crash repeats changes and loses none.
+// printChanges saves a position only after the changes before it are durable, so a crash or a power loss repeats changes and loses none.
 func (f *changesFlags) printChanges(ctx context.Context, output io.Writer, session *proofjoin.Session) error {
 	for page, err := range session.FollowChanges(ctx, f.query) {
 		if err != nil && f.isFollowing {
@@ -82,11 +82,25 @@ func (f *changesFlags) printChanges(ctx context.Context, output io.Writer, sessi
 			return err
 		}
 		if err = terminal.WriteJSONValues(output, page.Changes, false); err == nil && f.positionPath != "" {
-			err = atomicfile.Write(f.positionPath, []byte(page.Position+"\n"), 0o644)
+			if err = syncOutput(output); err == nil {
+				err = atomicfile.Write(f.positionPath, []byte(page.Position+"\n"), 0o644)
+			}
 		}
 		if err != nil || !page.HasMore && !f.isFollowing {
 			return err
 		}
 	}
 	return nil
+}
+
+// syncOutput makes what was written to a regular file durable. A pipe or a terminal stores nothing.
+func syncOutput(output io.Writer) error {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
 }

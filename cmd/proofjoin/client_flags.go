@@ -126,7 +126,7 @@ func readInput(command *cobra.Command, path string) ([]byte, error) {
 	if path == "-" {
 		read = func(string) ([]byte, error) { return configfile.ReadAll(command.InOrStdin(), "standard input") }
 	}
-	return runInterruptibly(command.Context(), read, path)
+	return configfile.RunInterruptibly(read, path)
 }
 
 // printJSON prints value on one line, or indented for a person.

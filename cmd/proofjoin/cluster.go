@@ -146,7 +146,7 @@ func (g *genesisFlags) apply(command *cobra.Command, options *cluster.InitOption
 		}
 	}
 	if g.importPath != "" {
-		file, err := runInterruptibly(command.Context(), os.Open, g.importPath)
+		file, err := configfile.RunInterruptibly(os.Open, g.importPath)
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func runDaemon(command *cobra.Command, run func(daemon) error) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	newQueue := func(output io.Writer) *logqueue.Writer { return logqueue.NewWriter(output, logQueueBytes) }
-	environment := daemon{output: newQueue(command.OutOrStdout()), log: newQueue(command.ErrOrStderr()), hangups: hangups}
+	environment := daemon{output: newQueue(command.OutOrStdout()), log: newQueue(unblockCrashOutput(command.ErrOrStderr())), hangups: hangups}
 	defer environment.output.Flush(logFlushTimeout)
 	defer environment.log.Flush(logFlushTimeout)
 	if err := run(environment); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/tool/terminal"
 	"github.com/proofjoin/proofjoin/internal/tool/transfer"
 )
@@ -71,7 +72,7 @@ func abandonImport(command *cobra.Command, client *proofjoin.Client, key *proofj
 func (f *importFlags) runImport(command *cobra.Command, client *proofjoin.Client, key *proofjoin.Key, path string) (err error) {
 	file := os.Stdin
 	if path != "-" {
-		if file, err = runInterruptibly(command.Context(), os.Open, path); err != nil {
+		if file, err = configfile.RunInterruptibly(os.Open, path); err != nil {
 			return err
 		}
 		defer file.Close()

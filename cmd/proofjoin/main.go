@@ -12,12 +12,17 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 )
 
 func main() {
 	// The first signal cancels the command's context. A second one ends the process at once.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() {
+		stop()
+		configfile.Interrupt(context.Cause(ctx))
+	})
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		if !errors.Is(err, errReported) {
 			printError(os.Stderr, err)

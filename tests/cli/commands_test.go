@@ -141,6 +141,8 @@ func TestAccountAndSchemaCommands(t *testing.T) {
 	s.run("account reinstate $A ada")
 	s.run("account set-limit $A ada 50")
 	s.requireFailure("permission_denied", "account set-roles $C --key first.key ada admin")
+	s.requireFailure(`role is "moderater", expected`, "account set-roles $A ada moderater")
+	s.requireFailure(`role is "Admin", expected`, "account create $A eve --out eve.key --role Admin")
 	s.run("account set-roles $A ada moderator")
 	s.run(like)
 	expected := map[string]any{"owner": "ada", "keys": []any{first}, "recovery_key": recovery, "roles": []any{"moderator"}, "write_limit": 50.0}

@@ -162,8 +162,10 @@ func TestInterruptEndsTheWaitForTheWriterOfAFIFO(t *testing.T) {
 		requireSuccess(t, syscall.Mkfifo(filepath.Join(s.directory, name), 0o600))
 	}
 	for line, content := range map[string]string{
-		"import $C --key ready input":                          string(key),
-		"cluster init --dir new --schema ready --import input": s.run("schema show $C"),
+		"import $C --key ready input":                                           string(key),
+		"cluster init --dir new --schema ready --import input":                  s.run("schema show $C"),
+		"schema set --cluster input --key ready " + s.writeFile("schema", "{}"): string(key),
+		"schema set $C --key input ready":                                       "{}",
 	} {
 		command, output := s.newCommand(line), &strings.Builder{}
 		command.Stderr = output

@@ -63,6 +63,23 @@ func TestBackupAndKeysSurviveAPowerLoss(t *testing.T) {
 	}
 }
 
+func TestPositionFileNeverPrecedesItsOutputAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	f.mustWriteProfiles(10)
+	imagePath := createImage(t)
+	directory := mountImage(t, imagePath)
+	output, err := os.Create(filepath.Join(directory, "changes"))
+	requireNoError(t, err)
+	defer output.Close()
+	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "changes", "--cluster", f.ManifestPath(), "--position-file", filepath.Join(t.TempDir(), "position"))
+	command.Stdout = output
+	requireNoError(t, command.Run())
+	if content, err := os.ReadFile(filepath.Join(mountAfterPowerLoss(t, imagePath), "changes")); err != nil || bytes.Count(content, []byte("\n")) != 10 {
+		t.Errorf("after a power loss, the output is %q (%v), expected the 10 changes before the saved position", content, err)
+	}
+}
+
 // Each part is on its own disk, so the sync of one covers no other.
 func TestRestoreSurvivesAPowerLoss(t *testing.T) {
 	t.Parallel()

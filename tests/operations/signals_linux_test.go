@@ -113,6 +113,48 @@ func TestReplicaServesWhateverHappensToItsLog(t *testing.T) {
 	}
 }
 
+func openFullSocket(t *testing.T) *os.File {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	requireNoError(t, err)
+	writer := os.NewFile(uintptr(descriptors[0]), "socket")
+	t.Cleanup(func() { writer.Close(); unix.Close(descriptors[1]) })
+	for err == nil {
+		err = unix.Sendto(descriptors[0], make([]byte, 4096), unix.MSG_DONTWAIT, nil)
+	}
+	return writer
+}
+
+// The runtime treats SIGABRT as it does a panic: it prints a trace, and exits with status 2.
+func TestCrashEndsTheReplicaThoughItsLogIsFull(t *testing.T) {
+	t.Parallel()
+	for name, openLog := range map[string]func(*testing.T) *os.File{"pipe": openFullPipe, "socket": openFullSocket} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			process := clustertest.Init(t, cluster.InitOptions{Replicas: 1}).Replicas[0]
+			serve := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "serve", "--dir", process.Directory)
+			serve.Stderr = openLog(t)
+			waitForExit := startCommand(t, serve)
+			waitUntilReady(t, process)
+			requireNoError(t, serve.Process.Signal(syscall.SIGABRT))
+			if status := waitForExit(); status != 2 {
+				t.Errorf("the exit status is %d, expected 2", status)
+			}
+		})
+	}
+}
+
+func TestTraceOfACrashReachesTheReaderOfThePipe(t *testing.T) {
+	t.Parallel()
+	process := clustertest.Init(t, cluster.InitOptions{Replicas: 1}).Replicas[0]
+	serve, log := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "serve", "--dir", process.Directory), &strings.Builder{}
+	serve.Stderr = log
+	waitForExit := startCommand(t, serve)
+	waitUntilReady(t, process)
+	requireNoError(t, serve.Process.Signal(syscall.SIGABRT))
+	waitForExit()
+	requireContains(t, log.String(), "level=INFO", "SIGABRT: abort", "goroutine ")
+}
+
 func TestClusterUpOutlivesTheReaderOfItsOutput(t *testing.T) {
 	t.Parallel()
 	created := clustertest.Init(t, cluster.InitOptions{Replicas: 1})

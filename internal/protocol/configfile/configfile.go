@@ -24,6 +24,13 @@ var ErrUnknownVersion = errors.New("unknown version")
 
 // Read returns the content of the file at path.
 func Read(path string) ([]byte, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return RunInterruptibly(readFile, path)
+	}
+	return readFile(path)
+}
+
+func readFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err

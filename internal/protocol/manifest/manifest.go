@@ -3,6 +3,7 @@
 package manifest
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -88,13 +89,29 @@ func loadFile[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
 	return content, nil
 }
 
+// createFile fails if path exists. The file gets its name only once it is whole, so a kill leaves nothing that fails a repetition.
 func createFile(path string, data []byte, mode os.FileMode) error {
+	directory := filepath.Dir(path)
+	temporaryPath := filepath.Join(directory, "."+rand.Text())
+	if err := writeNewFile(temporaryPath, data, mode); err != nil {
+		return fmt.Errorf("create %s: %w", path, err)
+	}
+	linkError := os.Link(temporaryPath, path)
+	err := os.Remove(temporaryPath)
+	if linkError != nil {
+		// This reports a file that exists, and serves FAT and Android, which have no hard links.
+		err = writeNewFile(path, data, mode)
+	}
+	return errors.Join(err, configfile.SyncDirectory(directory))
+}
+
+func writeNewFile(path string, data []byte, mode os.FileMode) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close(), configfile.SyncDirectory(filepath.Dir(path))); err != nil {
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

@@ -3,6 +3,7 @@ package manifest_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -80,4 +81,23 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+// What a reader finds at any instant is what a kill at that instant leaves.
+func TestKeyFileIsWholeOnceItHasItsName(t *testing.T) {
+	directory, key := t.TempDir(), manifest.GenerateKey("ann")
+	for index := range 50 {
+		path, saved := filepath.Join(directory, fmt.Sprint(index)), make(chan error, 1)
+		go func() { saved <- key.Save(path) }()
+		_, err := manifest.LoadKey(path)
+		for errors.Is(err, os.ErrNotExist) && len(saved) == 0 {
+			_, err = manifest.LoadKey(path)
+		}
+		if saveError := <-saved; saveError != nil || err != nil && !errors.Is(err, os.ErrNotExist) {
+			t.Fatalf("the save has error %v, and a concurrent load %v, expected none", saveError, err)
+		}
+	}
+	if entries, err := os.ReadDir(directory); err != nil || len(entries) != 50 {
+		t.Errorf("the directory has %d entries (%v), expected only the 50 keys", len(entries), err)
+	}
 }

@@ -61,10 +61,11 @@ func Load(directory string) (*Replica, error) {
 		return nil, fmt.Errorf("%s is not a replica directory: %w", directory, err)
 	}
 	replica := &Replica{}
-	if _, err := strictjson.Decode(content, maxFileBytes, replica); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	file, err := strictjson.Decode(content, maxFileBytes, replica)
+	if err == nil {
+		err = errors.Join(replica.validate(), replica.checkZeros(file))
 	}
-	if err := replica.validate(); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return replica, nil

@@ -27,6 +27,12 @@ func TestLoadOfEditedFiles(t *testing.T) {
 	for line, expectedText := range map[string]string{
 		`"memory": "1.5 GiB"`:      "",
 		`"memory": "much"`:         `size is "much"`,
+		`"memory": "0,5 GiB"`:      `line 4: field "memory": size is "0,5 GiB"`,
+		`"memory": 4096`:           "found number, expected string",
+		`"scrub_rate": "0"`:        `size is "0"`,
+		`"log_retention": "0s"`:    `field "log_retention": value is 0`,
+		`"max_connections": 0`:     `field "max_connections": value is 0`,
+		`"drain_delay": "0s"`:      "",
 		`"memory": "1MB"`:          "expected at least 128 MiB",
 		`"memroy": "1GiB"`:         "memroy",
 		`"drain_delay": "-1s"`:     `duration is "-1s"`,

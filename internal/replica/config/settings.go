@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
 	"github.com/proofjoin/proofjoin/internal/clientaddress"
+	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
 
 // MinMemory is the smallest accepted value of Settings.Memory.
@@ -138,6 +140,22 @@ func (s Settings) Validate() error {
 	return nil
 }
 
+// checkZeros refuses a setting that file gives as 0, if that would select another default.
+func (s Settings) checkZeros(file *strictjson.File) (err error) {
+	check := func(key string, isZero bool) {
+		if isZero && file.HasValue(key) {
+			err = errors.Join(err, file.Errorf(key, "value is 0, expected a positive one, or no such key for the default"))
+		}
+	}
+	check("block_interval", s.BlockInterval == 0)
+	check("checkpoint_interval", s.CheckpointInterval == 0)
+	check("snapshot_retention", s.SnapshotRetention == 0)
+	check("log_retention", s.LogRetention == 0)
+	check("purge_interval", s.PurgeInterval == 0)
+	check("max_connections", s.MaxConnections == 0)
+	return err
+}
+
 // ByteSize is a number of bytes, written as text such as "512 MiB". It
 // implements the value interface of command-line flags.
 type ByteSize int64
@@ -147,11 +165,11 @@ func (b ByteSize) String() string { return humanize.IBytes(uint64(b)) }
 // Type names the kind of value in a flag's usage text.
 func (ByteSize) Type() string { return "size" }
 
-// Set parses text such as "4GiB" or "500 MB".
+// Set parses text such as "4GiB" or "500 MB". It refuses a comma, which can separate decimals or thousands, and 0, which stands for a default.
 func (b *ByteSize) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
-	if err != nil || size > 1<<60 {
-		return fmt.Errorf("size is %q, expected a value such as \"4GiB\"", text)
+	if err != nil || size == 0 || size > 1<<60 || strings.Contains(text, ",") {
+		return fmt.Errorf("size is %q, expected a positive value without a comma, such as \"1.5GiB\"", text)
 	}
 	*b = ByteSize(size)
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
@@ -38,7 +39,7 @@ func openRestoreInput(ctx context.Context, location string, target archive.Targe
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.Open(location)
+	file, err := configfile.RunInterruptibly(os.Open, location)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ package strictjson
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -113,8 +114,14 @@ func (f *File) decodeValue(value reflect.Value, path string, depth int) error {
 		return f.decodeValue(value.Elem(), path, depth)
 	case !isContainer || rest[0] == 'n':
 		err := f.decoder.Decode(value.Addr().Interface())
-		if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		_, isText := value.Addr().Interface().(encoding.TextUnmarshaler)
+		switch typeError, isTypeError := errors.AsType[*json.UnmarshalTypeError](err); {
+		case isTypeError && isText:
+			return f.Errorf(path, "found %s, expected string", typeError.Value)
+		case isTypeError:
 			return f.Errorf(path, "found %s, expected %s", typeError.Value, typeError.Type.Kind())
+		case err != nil && isText:
+			return f.Errorf(path, "%w", err)
 		}
 		return err
 	case kind == reflect.Slice && rest[0] != '[':
