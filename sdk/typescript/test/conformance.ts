@@ -37,7 +37,8 @@ function inlineJsonFields(value: unknown): unknown {
 async function executeCall(client: Client, call: Call): Promise<Outcome> {
   const session = client.restoreSession(JSON.stringify({ version: 1, cluster_id: client.clusterId, height: call.session_height ?? 0 }));
   if (call.changes) {
-    const page = await session.readChanges({ ...call.changes, omitDocuments: call.changes.omit_documents ?? false });
+    const { omit_documents: omitDocuments = false, ...query } = call.changes;
+    const page = await session.readChanges({ ...query, omitDocuments });
     const listed = page.changes.slice(0, MAX_LISTED_CHANGE_COUNT);
     const result = listed.map(({ droppedFields, ...change }) => ({
       ...Object.fromEntries(Object.entries(change).filter(([, value]) => value !== null)),

@@ -48,7 +48,8 @@ test("an absent field stays absent", () => {
 test("formatJson refuses a value that it would change, and a field that was not parsed", () => {
   const cycle: unknown[] = [];
   cycle.push({ cycle });
-  for (const value of [NaN, [Infinity], cycle, () => 1, Symbol()]) assert.throws(() => formatJson(value), /cannot express/);
+  for (const value of [NaN, [Infinity], { at: new Date(NaN) }, cycle, () => 1, Symbol()])
+    assert.throws(() => formatJson(value), /cannot express/);
   const field = formatJson({ theme: "light" });
   for (const value of [field, { ...field, theme: "dark" }, [field]])
     assert.throws(() => formatJson(value), { code: "invalid_request", message: /expected the result of parseJson/ });

@@ -127,6 +127,8 @@ export function encodeJson(input: unknown, checkKey?: (key: string) => void): st
 
 /** Calls `toJSON` and unwraps a boxed primitive, as `JSON.stringify` does. A bigint stays an integer despite a `BigInt.prototype.toJSON`. */
 function convertMember(member: unknown, key: string): unknown {
+  // Its `toJSON` returns null, which removes a field in an update.
+  if (member instanceof Date && Number.isNaN(member.getTime())) rejectRequest("JSON cannot express an invalid Date");
   const toJson = isContainer(member) ? member.toJSON : undefined;
   const value: unknown = typeof toJson === "function" ? toJson.call(member, key) : member;
   const isBoxed = value instanceof Number || value instanceof String || value instanceof Boolean || value instanceof BigInt;

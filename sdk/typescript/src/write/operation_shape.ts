@@ -2,7 +2,6 @@
 import { checkKeys, describeType } from "../arguments.js";
 import { rejectRequest } from "../errors.js";
 import { isObject } from "../verifier/json.js";
-import type { Operation } from "./operation.js";
 
 /** Maps each key to the results of `describeType` that it allows. */
 type Shape = Readonly<Record<string, readonly string[]>>;
@@ -11,7 +10,7 @@ const DOCUMENT: Shape = { collection: ["string"], fields: ["object"], if: ["stri
 const ACCOUNT: Shape = { owner: ["string"] };
 const KEY_CHANGE: Shape = { ...ACCOUNT, keys: ["array"] };
 
-const SHAPES: Readonly<Record<Operation["kind"], Shape>> = {
+const SHAPES: Readonly<Record<string, Shape>> = {
   put: DOCUMENT,
   update: DOCUMENT,
   upsert: DOCUMENT,
