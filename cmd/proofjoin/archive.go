@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"text/tabwriter"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -42,7 +44,7 @@ func newArchiveSnapshotCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return addArchiveSnapshot(command, target, options, snapshot)
+			return addArchiveSnapshot(command, target, options, snapshot, nil)
 		},
 	}
 	addArchiveDirectoryFlag(command, &options.Directory)
@@ -52,20 +54,32 @@ func newArchiveSnapshotCommand() *cobra.Command {
 	return command
 }
 
-func addArchiveSnapshot(command *cobra.Command, target *archive.Archive, options cluster.ArchiveOptions, snapshot archive.SnapshotOptions) error {
+// addArchiveSnapshot also prunes target. It then calls addBlocks, unless that is nil, while the replica retains the blocks after the snapshot.
+func addArchiveSnapshot(command *cobra.Command, target *archive.Archive, options cluster.ArchiveOptions, snapshot archive.SnapshotOptions, addBlocks func() error) error {
 	var firstDamage sync.Once
 	snapshot.OnDamage = func(err error) {
 		firstDamage.Do(func() {
 			fmt.Fprintf(command.ErrOrStderr(), "Warning: %v. The new snapshot does without it; `archive verify` names the older ones that need it.\n", err)
 		})
 	}
-	result, err := cluster.AddArchiveSnapshot(command.Context(), target, options, snapshot)
-	if err != nil {
-		return err
+	snapshot.OnWait = func(tasks []string) {
+		fmt.Fprintf(command.ErrOrStderr(), "Waiting for a schema change to remove dropped data, which may have copies of taken-down documents: %s.\n", strings.Join(tasks, ", "))
 	}
-	fmt.Fprintf(command.OutOrStdout(), "Added and verified a snapshot: height %d, %s. Wrote %s of its %s, and read %s of the archive.\n",
-		result.Header.Height, result.Header.Time().UTC().Format(time.RFC3339),
-		humanize.Bytes(uint64(result.WrittenBytes)), humanize.Bytes(uint64(result.TotalBytes)), humanize.Bytes(uint64(result.ReadBytes)))
+	var laterErr error
+	snapshot.AfterCommit = func(result archive.SnapshotResult) {
+		fmt.Fprintf(command.OutOrStdout(), "Added and verified a snapshot: height %d, %s. Wrote %s of its %s, and read %s of the archive.\n",
+			result.Header.Height, archive.FormatTime(result.Header.Time()),
+			humanize.Bytes(uint64(result.WrittenBytes)), humanize.Bytes(uint64(result.TotalBytes)), humanize.Bytes(uint64(result.ReadBytes)))
+		if laterErr = pruneArchive(command, target); addBlocks != nil {
+			laterErr = errors.Join(laterErr, addBlocks())
+		}
+	}
+	options.HoldsLog = addBlocks != nil
+	_, err := cluster.AddArchiveSnapshot(command.Context(), target, options, snapshot)
+	return cmp.Or(err, laterErr)
+}
+
+func pruneArchive(command *cobra.Command, target *archive.Archive) error {
 	pruned, err := target.Prune(command.Context())
 	if err != nil {
 		return fmt.Errorf("the snapshot is complete, but the deletion of expired ones has failed, and the next snapshot repeats it: %w", err)
@@ -110,7 +124,7 @@ func printArchive(output io.Writer, descriptions []archive.Description) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "SNAPSHOT\tHEIGHT\tTIME\tLAST HEIGHT\tLAST TIME\tPROBLEM")
 	for _, d := range descriptions {
-		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%s\t%s\n", d.Name, d.Height, d.Time.Format(time.RFC3339), d.LastHeight, d.LastTime.Format(time.RFC3339), d.Problem)
+		fmt.Fprintf(table, "%s\t%d\t%s\t%d\t%s\t%s\n", d.Name, d.Height, archive.FormatTime(d.Time), d.LastHeight, archive.FormatTime(d.LastTime), d.Problem)
 	}
 	return table.Flush()
 }

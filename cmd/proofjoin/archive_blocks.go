@@ -55,19 +55,26 @@ func newArchiveBlocksCommand() *cobra.Command {
 
 // addArchiveBlocks first adds a snapshot if the blocks cannot continue anything in target.
 func addArchiveBlocks(command *cobra.Command, target *archive.Archive, writer *archive.BlockWriter, directory string) error {
-	result, err := cluster.AddArchiveBlocks(command.Context(), writer, directory)
+	addBlocks := func() error { return continueArchiveBlocks(command, writer, directory) }
+	err := addBlocks()
 	if errors.Is(err, archive.ErrEmpty) || errors.Is(err, statesync.ErrBlocksUnavailable) {
 		fmt.Fprintf(command.ErrOrStderr(), "Taking a snapshot to continue from: %v.\n", err)
-		if err = addArchiveSnapshot(command, target, cluster.ArchiveOptions{Directory: directory}, archive.SnapshotOptions{}); err == nil {
-			result, err = cluster.AddArchiveBlocks(command.Context(), writer, directory)
-		}
+		err = addArchiveSnapshot(command, target, cluster.ArchiveOptions{Directory: directory}, archive.SnapshotOptions{}, addBlocks)
 	}
+	if errors.Is(err, archive.ErrConcurrentSnapshot) {
+		return addBlocks() // The other snapshot serves as well.
+	}
+	return err
+}
+
+func continueArchiveBlocks(command *cobra.Command, writer *archive.BlockWriter, directory string) error {
+	result, err := cluster.AddArchiveBlocks(command.Context(), writer, directory)
 	if err != nil {
 		return err
 	}
 	lastTime := time.UnixMicro(result.Position.Timestamp)
 	fmt.Fprintf(command.OutOrStdout(), "Added %d blocks in %s. The archive reaches height %d, %s.\n",
-		result.BlockCount, humanize.Bytes(uint64(result.WrittenBytes)), result.Position.Height, lastTime.UTC().Format(time.RFC3339))
+		result.BlockCount, humanize.Bytes(uint64(result.WrittenBytes)), result.Position.Height, archive.FormatTime(lastTime))
 	if age := time.Since(lastTime); result.BlockCount == 0 && age > maxArchivedBlockAge {
 		return fmt.Errorf("the replica has no certified block from the last %v, so it may be cut off from the quorum", age.Round(time.Second))
 	}

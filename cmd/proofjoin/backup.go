@@ -7,6 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/proofjoin/proofjoin/internal/tool/archive"
+	"github.com/proofjoin/proofjoin/internal/tool/archive/objectstore"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
@@ -46,17 +48,29 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Restored the state of height %d, %s. Restore any other replica with --height %d.\n",
-				header.Height, header.Time().UTC().Format(time.RFC3339), height)
+			fmt.Fprintf(command.OutOrStdout(), "Restored the state of height %d, %s. Restore any other replica with %s.\n",
+				header.Height, archive.FormatTime(header.Time()), formatRestoreFlags(options, header.Height, height))
 			return nil
 		},
 	}
 	command.Flags().StringVar(&options.Directory, "dir", "", "`directory` of a replica or a cluster, without data directories")
 	command.Flags().Uint64Var(&options.Height, "height", 0, "height to resume at, as printed by the first replica's restore")
 	command.Flags().Uint64Var(&options.Target.Height, "until-height", 0, "restore an archive's state at this `height`")
-	command.Flags().TimeVar(&options.Target.Time, "until-time", time.Time{}, []string{time.RFC3339Nano}, "restore an archive's last state at or before this `time`, such as 2027-01-08T19:00:00Z")
-	command.Flags().BoolVar(&options.Target.SkipsLaterTakedowns, "skip-later-takedowns", false, "keep the documents that were taken down after the restored state")
+	command.Flags().TimeVar(&options.Target.Time, "until-time", time.Time{}, []string{time.RFC3339Nano}, "restore an archive's state at this `time`, such as 2027-01-08T19:00:00Z")
+	command.Flags().BoolVar(&options.Target.SkipsLaterTakedowns, "skip-later-takedowns", false, "omit the archive's takedowns and deletions of accounts that the restored state lacks")
 	command.MarkFlagsMutuallyExclusive("until-height", "until-time")
 	requireFlags(command, "dir")
 	return command
+}
+
+// formatRestoreFlags returns the flags with which another host restores the state at stateHeight as options did.
+func formatRestoreFlags(options cluster.RestoreOptions, stateHeight, resumeHeight uint64) string {
+	flags := fmt.Sprint("--height ", resumeHeight)
+	if objectstore.IsLocation(options.BackupPath) {
+		flags += fmt.Sprint(" --until-height ", stateHeight)
+	}
+	if options.Target.SkipsLaterTakedowns {
+		flags += " --skip-later-takedowns"
+	}
+	return flags
 }

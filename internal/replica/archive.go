@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -16,7 +17,8 @@ const maxBlockRangeBytes = 8 << 20
 type archiveHolder struct{}
 
 // OfferSnapshot leases the root that acquireBackupLease selects. previousHeight is that of the archive's newest snapshot, or 0.
-func (r *Replica) OfferSnapshot(ctx context.Context, previousHeight uint64, allowsLoss bool) (*statesync.ArchiveOffer, error) {
+// With holdsLog, the lease also retains the log after that root.
+func (r *Replica) OfferSnapshot(ctx context.Context, previousHeight uint64, allowsLoss, holdsLog bool) (*statesync.ArchiveOffer, error) {
 	holder := &backupHolder{}
 	leases, held, err := r.acquireBackupLease(ctx, holder, allowsLoss)
 	if err != nil {
@@ -24,11 +26,24 @@ func (r *Replica) OfferSnapshot(ctx context.Context, previousHeight uint64, allo
 	}
 	height := held.root.Header.Height
 	defer leases.releaseBelow(holder, height+1)
+	if p := r.pipeline.Load(); p != nil && holdsLog {
+		// A later pipeline has another table, which ignores held.
+		p.checkpointer.leases.holdLog(held, func() func() { return p.node.HoldLog(held.root.position) })
+	}
 	current, err := state.LoadCatalog(held.view.Snapshot())
 	if err != nil {
 		return nil, err
 	}
-	offer := &statesync.ArchiveOffer{Metadata: held.root.getMetadata().Encode(), Catalog: current.Encode(), RestoreHeight: r.roster.Load().RestoreHeight}
+	restoreHeight := r.roster.Load().RestoreHeight
+	if previousHeight < restoreHeight {
+		previousHeight = 0 // That snapshot belongs to another history.
+	}
+	offer := &statesync.ArchiveOffer{Metadata: held.root.getMetadata().Encode()}
+	if tasks, err := state.ListTasksWithErasedData(held.view.Snapshot(), current, previousHeight); err != nil || len(tasks) > 0 {
+		offer.BlockingTasks = catalog.DescribeTasks(tasks)
+		return offer, err
+	}
+	offer.Catalog, offer.RestoreHeight = current.Encode(), restoreHeight
 	if offer.Manifest, err = held.view.Manifest(); err != nil {
 		return nil, err
 	}

@@ -17,7 +17,8 @@ type archiveHandler func(request *http.Request, height uint64, body []byte) ([]b
 func (s *server) addArchiveRoutes(mux *http.ServeMux) {
 	for path, handler := range map[string]archiveHandler{
 		api.ArchiveOfferPath: func(request *http.Request, height uint64, _ []byte) ([]byte, error) {
-			offer, err := s.replica.OfferSnapshot(request.Context(), height, request.URL.Query().Get(api.AllowLossParameter) == "true")
+			query := request.URL.Query()
+			offer, err := s.replica.OfferSnapshot(request.Context(), height, query.Get(api.AllowLossParameter) == "true", query.Get(api.HoldLogParameter) == "true")
 			if err != nil {
 				return nil, err
 			}

@@ -3,7 +3,9 @@ package state
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -45,4 +47,21 @@ func GetPurgeScope(snapshot *store.Snapshot, afterHeight uint64) (scope store.Pu
 	}
 	scope.Trees, err = listTreesToPurge(snapshot, afterHeight, hasFingerprint)
 	return scope, err
+}
+
+// ListTasksWithErasedData returns the tasks of current, the catalog of snapshot, that have yet to remove dropped data, if anything has been
+// erased after afterHeight. A takedown changes no dropped data, so that may still have copies of its document.
+func ListTasksWithErasedData(snapshot *store.Snapshot, current *catalog.Catalog, afterHeight uint64) ([]catalog.Task, error) {
+	tasks := slices.DeleteFunc(current.ListTasks(), func(task catalog.Task) bool {
+		return task.Kind != catalog.ClearTree && task.Kind != catalog.TrimEntries && task.Kind != catalog.EraseFields
+	})
+	if len(tasks) == 0 {
+		return nil, nil
+	}
+	scope, err := GetPurgeScope(snapshot, afterHeight)
+	// The change stream is no dropped data.
+	if err != nil || !slices.ContainsFunc(scope.Trees, func(name string) bool { return name != changes.Tree }) {
+		return nil, err
+	}
+	return tasks, nil
 }

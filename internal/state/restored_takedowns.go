@@ -35,6 +35,8 @@ func (s TakedownSet) AddState(snapshot *store.Snapshot) error {
 type restoredTakedown struct {
 	collectionName            string
 	tombstoneKey, documentKey []byte
+	// deletedOwner, unless empty, makes it the deletion of that account instead.
+	deletedOwner string
 }
 
 // ApplyTakedowns repeats, outside of any block, those of takedowns that the latest snapshot lacks, and returns their number. It omits
@@ -45,22 +47,26 @@ func (m *Machine) ApplyTakedowns(takedowns TakedownSet, height uint64, timestamp
 		return 0, fmt.Errorf("find the documents to take down: %w", err)
 	}
 	for batch := range slices.Chunk(missing, restoredTakedownBatchSize) {
-		b := m.newBlockExecution(Input{Height: height, Timestamp: timestamp, Rules: m.rules})
-		b.previousRules, b.submit = m.rules, func(prepared *PreparedGroup) error {
-			_, _, err := m.Commit(prepared)
-			return err
-		}
-		if err := b.skipJobs(); err != nil {
-			return 0, err
-		}
-		if err := b.executeWithoutLimit(group{isLast: true, restoredTakedowns: batch}); err != nil {
-			return 0, err
-		}
-		if err := onCommit(); err != nil {
+		if err := m.commitRestoredTakedowns(batch, height, timestamp, onCommit); err != nil {
 			return 0, err
 		}
 	}
 	return len(missing), nil
+}
+
+func (m *Machine) commitRestoredTakedowns(batch []restoredTakedown, height uint64, timestamp int64, onCommit func() error) error {
+	b := m.newBlockExecution(Input{Height: height, Timestamp: timestamp, Rules: m.rules})
+	b.previousRules, b.submit = m.rules, func(prepared *PreparedGroup) error {
+		_, _, err := m.Commit(prepared)
+		return err
+	}
+	if err := b.skipJobs(); err != nil {
+		return err
+	}
+	if err := b.executeWithoutLimit(group{isLast: true, restoredTakedowns: batch}); err != nil {
+		return err
+	}
+	return onCommit()
 }
 
 // listMissingTakedowns returns them in the order of their tombstones. It scans the keys of each collection that has one.
@@ -100,6 +106,10 @@ func (m *Machine) listMissingTakedowns(takedowns TakedownSet) (missing []restore
 
 func (e *execution) applyRestoredTakedowns() {
 	for _, takedown := range e.restoredTakedowns {
+		if takedown.deletedOwner != "" {
+			e.startRestoredDeletion(takedown.deletedOwner)
+			continue
+		}
 		source := e.collectionsByName[takedown.collectionName]
 		if takedown.documentKey != nil {
 			e.takeDownDocument(e.loadDocument(source, takedown.documentKey))

@@ -4,13 +4,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/archive"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
@@ -99,4 +104,63 @@ func TestFollowedBlocksRestoreAcrossAnEpochAndARestore(t *testing.T) {
 	waitUntilArchived()
 	restore()
 	f.requireAcknowledged(1)
+}
+
+func TestPrintedTimeAndFlagsRestoreTheSameStateOnEachHost(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2})
+	location := filepath.Join(t.TempDir(), "archive")
+	mustRunCommand(t, "archive", "snapshot", "--dir", f.Directory, location)
+	f.mustWriteProfiles(10)
+	archived := slices.Clone(f.acknowledged)
+	timePattern := regexp.MustCompile(`\d{4}-\S+Z`)
+	printedTime := timePattern.FindString(mustRunCommand(t, "archive", "snapshot", "--dir", f.Directory, location))
+	requireContains(t, mustRunCommand(t, "archive", "list", "--dir", f.Directory, location), printedTime)
+	f.mustWriteProfiles(10)
+	_, err := f.session.Write(t.Context(), f.key, proofjoin.Takedown("profiles", proofjoin.Fields{"owner": archived[0]}))
+	requireNoError(t, err)
+	mustRunCommand(t, "archive", "blocks", "--dir", f.Directory, location)
+
+	f.Kill()
+	f.removeData(0, 1)
+	output := mustRunCommand(t, "restore", "--dir", f.Replicas[0].Directory, "--until-time", printedTime, "--skip-later-takedowns", location)
+	requireContains(t, output, fmt.Sprintf("Restored the state of height %d, %s.", f.listArchive(location)[1].Height, printedTime))
+	flags := strings.Fields(regexp.MustCompile(`other replica with (.*)\.`).FindStringSubmatch(output)[1])
+	mustRunCommand(t, append([]string{"restore", "--dir", f.Replicas[1].Directory, location}, flags...)...)
+	clustertest.StartAll(t, f.Cluster)
+	f.acknowledged = archived
+	f.requireAcknowledged(0, 1)
+}
+
+func TestBlocksContinueASnapshotThatOutlastsTheLog(t *testing.T) {
+	t.Parallel()
+	const shortTime = config.Duration(100 * time.Millisecond)
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{LogRetention: shortTime, CheckpointInterval: shortTime}})
+	location := filepath.Join(t.TempDir(), "archive")
+	// The command reports its snapshot before it fetches blocks, and a full pipe stops it there.
+	reader, writer, err := os.Pipe()
+	requireNoError(t, err)
+	defer reader.Close()
+	requireNoError(t, writer.SetWriteDeadline(time.Now().Add(time.Second)))
+	if _, err := writer.Write(make([]byte, 8<<20)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("the error of a write to the pipe is %v, expected a timeout", err)
+	}
+	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), "archive", "blocks", "--dir", f.Directory, location)
+	var errorOutput strings.Builder
+	command.Stdout, command.Stderr = writer, &errorOutput
+	requireNoError(t, errors.Join(command.Start(), writer.Close()))
+	clustertest.WaitUntil(t, "the archive has a snapshot", func() error {
+		_, err := runCommand(t, "archive", "list", "--dir", f.Directory, location)
+		return err
+	})
+	for range 20 {
+		f.mustWriteProfiles(1)
+	}
+	_, err = io.Copy(io.Discard, reader)
+	if err = errors.Join(err, command.Wait()); err != nil {
+		t.Fatalf("%v: %s", err, errorOutput.String())
+	}
+	if descriptions := f.listArchive(location); len(descriptions) != 1 || descriptions[0].LastHeight < f.session.Height() {
+		t.Errorf("the archive has %+v, expected one snapshot with the blocks up to height %d", descriptions, f.session.Height())
+	}
 }

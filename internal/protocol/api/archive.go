@@ -13,3 +13,6 @@ const (
 
 // ArchiveHeightParameter is a decimal height in the query.
 const ArchiveHeightParameter = "height"
+
+// HoldLogParameter is "true" in the query of ArchiveOfferPath if the lease must also retain the log after its state.
+const HoldLogParameter = "hold_log"

@@ -16,4 +16,7 @@ type ArchiveOffer struct {
 	RestoreHeight uint64 `json:"restore_height"`
 	// PurgeScope covers the takedowns after the height of the archive's previous snapshot.
 	PurgeScope store.PurgeScope `json:"purge_scope"`
+	// BlockingTasks, unless empty, lists the tasks of a schema change whose data may have copies of a taken-down document. The offer then
+	// has no lease and no other field but Metadata.
+	BlockingTasks []string `json:"blocking_tasks,omitempty"`
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -15,8 +13,6 @@ import (
 const (
 	blockPrefix     = "blocks/"
 	certifiedSuffix = "-certified"
-	// noHeight stands for the height of the snapshot after the newest.
-	noHeight = math.MaxUint64
 )
 
 // blockObject names a stored statesync.BlockRange. Committed blocks never differ, so the objects of concurrent writers may overlap.
@@ -57,31 +53,6 @@ func (a *Archive) listBlockObjects(ctx context.Context) (objects []blockObject, 
 		return cmp.Or(cmp.Compare(a.firstHeight, b.firstHeight), cmp.Compare(a.lastHeight, b.lastHeight), strings.Compare(a.getName(), b.getName()))
 	})
 	return objects, err
-}
-
-// selectBlockObjects returns those of objects that continue the snapshot at height without a gap, up to the first certificate at or
-// above nextHeight, or else the last. nextHeight is that of the next snapshot. A writer that has lost the log resumes at a snapshot, so
-// a gap with blocks before nextHeight is a missing object, which gap reports.
-func selectBlockObjects(objects []blockObject, height, nextHeight uint64) (selected []blockObject, gap error) {
-	certifiedCount := 0
-	for _, object := range objects {
-		isRedundant := object.lastHeight < height || object.lastHeight == height && (certifiedCount == len(selected) || !object.isCertified)
-		if isRedundant {
-			continue
-		}
-		if object.firstHeight > height+1 {
-			if object.firstHeight <= nextHeight {
-				gap = fmt.Errorf("%w: the blocks of the heights %d to %d are missing", ErrDamaged, height+1, object.firstHeight-1)
-			}
-			break
-		}
-		if selected, height = append(selected, object), object.lastHeight; object.isCertified {
-			if certifiedCount = len(selected); height >= nextHeight {
-				break
-			}
-		}
-	}
-	return selected[:certifiedCount], gap
 }
 
 // readBlocks returns the content of object, and verifies its certificate if it has one.

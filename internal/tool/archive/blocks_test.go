@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +14,6 @@ import (
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/tool/archive"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
-	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/social"
 )
 
@@ -69,6 +66,7 @@ func checkPointInTimeRestore(t *testing.T, f *fixture) {
 
 	f.putPosts(0, 1, 1)
 	f.addBlocks()
+	f.skipBlocks()
 	f.addSnapshot(archive.SnapshotOptions{Retention: time.Microsecond})
 	_, err := f.archive.Prune(t.Context())
 	if requireNoError(t, err); len(f.listObjects("blocks/")) > 0 {
@@ -109,8 +107,7 @@ func TestRestoreAppliesTheTakedownsOfLaterBlocks(t *testing.T) {
 // The first restore undoes the creation of a collection, so both snapshots have the same schema, and neither has the tombstone.
 func TestRestoreAppliesATakedownThatAnEarlierRestoreHasUndone(t *testing.T) {
 	t.Parallel()
-	location := filepath.Join(t.TempDir(), "archive")
-	f := startFixtureAt(t, location)
+	f := startFixture(t)
 	first := f.addSnapshot(archive.SnapshotOptions{})
 	text, err := f.session.FetchSchema(t.Context())
 	requireNoError(t, err)
@@ -128,13 +125,7 @@ func TestRestoreAppliesATakedownThatAnEarlierRestoreHasUndone(t *testing.T) {
 	f.write(proofjoin.Takedown("notes", note))
 	f.addBlocks()
 
-	f.Kill()
-	requireNoError(t, os.RemoveAll(f.Replicas[0].DataDirectory()))
-	_, _, err = cluster.Restore(t.Context(), cluster.RestoreOptions{
-		Directory: f.Directory, BackupPath: location, Target: archive.Target{Height: first.Header.Height}, SkipsExpiryWait: true,
-	})
-	requireNoError(t, err)
-	clustertest.StartAll(t, f.Cluster)
+	f.restoreCluster(archive.Target{Height: first.Header.Height})
 	f.addSnapshot(archive.SnapshotOptions{})
 	if takedowns := f.requireRestore(archive.Target{Height: height}, f.texts); len(takedowns) != 1 {
 		t.Errorf("the state of height %d has %d takedowns, expected 1", height, len(takedowns))
@@ -174,7 +165,7 @@ func TestMissingDamagedOrAlteredBlocksFailTheRestore(t *testing.T) {
 		f.write(social.Like("ann", getPostID(1)))
 		f.addBlocks()
 	}
-	name := f.listObjects("blocks/")[1]
+	name, newest := f.listObjects("blocks/")[1], f.findPoint(archive.Target{})
 	content, err := f.archive.ReadObject(t.Context(), name)
 	requireNoError(t, err)
 	// This has a valid checksum and certificate, and a write whose signature no longer holds.
@@ -188,7 +179,7 @@ func TestMissingDamagedOrAlteredBlocksFailTheRestore(t *testing.T) {
 		{func() { requireNoError(t, f.objects.Delete(t.Context(), name)) }, "are missing"},
 	} {
 		test.damageObject()
-		for _, target := range []archive.Target{{}, {Time: time.Now()}, {Height: heights[0]}, {Height: heights[1], SkipsLaterTakedowns: true}} {
+		for _, target := range []archive.Target{{}, {Time: time.UnixMicro(newest.Timestamp)}, {Height: heights[0]}, {Height: heights[1], SkipsLaterTakedowns: true}} {
 			_, err := f.restoreState(target)
 			requireError(t, err, test.expectedText)
 		}

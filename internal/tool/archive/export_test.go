@@ -2,7 +2,9 @@ package archive
 
 import (
 	"context"
+	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/tool/archive/objectstore"
 )
@@ -38,3 +40,20 @@ func (a *Archive) ListLayers(ctx context.Context, sequence uint64) (names []stri
 	slices.Sort(names)
 	return slices.Compact(names), maxLength, nil
 }
+
+// SetRetention replaces the retention in the index of the newest snapshot.
+func (a *Archive) SetRetention(ctx context.Context, retention time.Duration) error {
+	s, err := a.readNewestSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	s.Retention = retention
+	content, err := json.Marshal(s.snapshotIndex)
+	if err != nil {
+		return err
+	}
+	return a.objects.Put(ctx, getSnapshotName(s.sequence), compressObject(content))
+}
+
+// WaitForOffer is waitForOffer.
+var WaitForOffer = waitForOffer

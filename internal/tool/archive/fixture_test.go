@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -23,17 +24,18 @@ import (
 )
 
 // takedownHeight is above every height of a test.
-const takedownHeight = 1 << 40
+const takedownHeight = 1 << 50
 
 // fixture is a running replica with an archive, and a model of its posts.
 type fixture struct {
 	*cluster.Cluster
-	t       *testing.T
-	key     *proofjoin.Key
-	session *proofjoin.Session
-	objects objectstore.Store
-	archive *archive.Archive
-	random  *rand.Rand
+	t        *testing.T
+	key      *proofjoin.Key
+	session  *proofjoin.Session
+	location string
+	objects  objectstore.Store
+	archive  *archive.Archive
+	random   *rand.Rand
 	// texts has the text of each post by its id.
 	texts map[string]string
 }
@@ -45,7 +47,7 @@ func startFixture(t *testing.T) *fixture {
 
 func startFixtureAt(t *testing.T, location string) *fixture {
 	t.Helper()
-	f := &fixture{Cluster: clustertest.Start(t, cluster.InitOptions{Replicas: 1}), t: t, random: rand.New(rand.NewPCG(1, 2)), texts: map[string]string{}}
+	f := &fixture{Cluster: clustertest.Start(t, cluster.InitOptions{Replicas: 1}), t: t, location: location, random: rand.New(rand.NewPCG(1, 2)), texts: map[string]string{}}
 	client, key := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{})
 	f.key, f.session = key, client.NewSession()
 	var err error
@@ -115,6 +117,31 @@ func (f *fixture) addSnapshot(options archive.SnapshotOptions) archive.SnapshotR
 	result, err := f.addSnapshotTo(f.archive, options)
 	requireNoError(f.t, err)
 	return result
+}
+
+// skipBlocks makes sure that the next snapshot does not continue the archived states.
+func (f *fixture) skipBlocks() {
+	f.t.Helper()
+	for range 2 {
+		f.write(social.PutProfile("other", "name", fmt.Sprint(f.random.Uint64())))
+	}
+}
+
+func (f *fixture) findPoint(target archive.Target) *archive.Point {
+	f.t.Helper()
+	point, err := f.archive.FindPoint(f.t.Context(), target)
+	requireNoError(f.t, err)
+	return point
+}
+
+// restoreCluster starts a new history at target.
+func (f *fixture) restoreCluster(target archive.Target) {
+	f.t.Helper()
+	f.Kill()
+	requireNoError(f.t, os.RemoveAll(f.Replicas[0].DataDirectory()))
+	_, _, err := cluster.Restore(f.t.Context(), cluster.RestoreOptions{Directory: f.Directory, BackupPath: f.location, Target: target, SkipsExpiryWait: true})
+	requireNoError(f.t, err)
+	clustertest.StartAll(f.t, f.Cluster)
 }
 
 // restoreState returns the directory of the restored store.

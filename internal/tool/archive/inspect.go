@@ -24,51 +24,59 @@ type Description struct {
 }
 
 // Describe returns the snapshots, oldest first. With readsAll, it also verifies every layer against the certified roots, and the
-// checksums and the certificates of the blocks.
+// checksums and the certificates of the blocks. It omits a snapshot that a concurrent Prune has deleted.
 func (a *Archive) Describe(ctx context.Context, readsAll bool) ([]Description, error) {
-	sequences, err := a.requireSequences(ctx)
+	spans, err := a.readSpans(ctx)
 	if err != nil {
 		return nil, err
 	}
-	allBlocks, err := a.listBlockObjects(ctx)
-	if err != nil {
-		return nil, err
-	}
-	descriptions, isVerified, nextHeight := make([]Description, len(sequences)), map[string]bool{}, uint64(noHeight)
-	for index, sequence := range slices.Backward(sequences) {
+	descriptions, isVerified := make([]Description, len(spans)), map[string]bool{}
+	for index, s := range slices.Backward(spans) {
 		d := &descriptions[index]
-		d.Name = getSnapshotName(sequence)
-		s, err := a.readSnapshot(ctx, sequence)
+		d.Name = getSnapshotName(s.sequence)
+		err := s.damage
 		if err == nil {
-			d.Height, d.Time = s.getHeader().Height, s.getHeader().Time().UTC()
-			blocks, gap := selectBlockObjects(allBlocks, d.Height, nextHeight)
-			d.LastHeight, d.LastTime, nextHeight = d.Height, d.Time, d.Height
-			if err = a.describeBlocks(ctx, d, blocks, readsAll); err == nil && readsAll {
-				err = a.verifyLayers(ctx, s, isVerified)
-			}
-			err = cmp.Or(err, gap)
+			var last stateID
+			last, err = a.readLastState(ctx, s)
+			d.Height, d.Time, d.LastHeight, d.LastTime = s.first.height, s.first.getTime(), last.height, last.getTime()
 		}
-		if errors.Is(err, ErrDamaged) {
+		if err == nil && readsAll {
+			err = a.verifySpan(ctx, s, isVerified)
+		}
+		if err = cmp.Or(err, s.gap); errors.Is(err, ErrDamaged) {
 			d.Problem = err.Error()
 		} else if err != nil {
 			return nil, err
 		}
 	}
+	// Prune deletes an index before the objects that it needs.
+	remaining, err := a.listSequences(ctx)
+	if err != nil {
+		return nil, err
+	}
+	descriptions = slices.DeleteFunc(descriptions, func(d Description) bool {
+		sequence, _, _ := parseNumber(d.Name, snapshotPrefix)
+		return !slices.Contains(remaining, sequence)
+	})
+	if len(descriptions) == 0 {
+		return a.Describe(ctx, readsAll)
+	}
 	return descriptions, nil
 }
 
-// describeBlocks sets the last state of d to that of objects. Without readsAll, it reads only the last of them.
-func (a *Archive) describeBlocks(ctx context.Context, d *Description, objects []blockObject, readsAll bool) error {
-	if !readsAll {
-		objects = objects[max(len(objects)-1, 0):]
-	}
-	return runConcurrently(ctx, len(objects), func(ctx context.Context, index int) error {
-		blocks, err := a.readBlocks(ctx, objects[index])
-		if err == nil && index == len(objects)-1 {
-			d.LastHeight, d.LastTime = blocks.End.Position.Height, time.UnixMicro(blocks.End.Position.Timestamp).UTC()
-		}
+// verifySpan reads the blocks of s, and the layers of its snapshot. isVerified is that of verifyLayers.
+func (a *Archive) verifySpan(ctx context.Context, s *span, isVerified map[string]bool) error {
+	if err := runConcurrently(ctx, len(s.blocks), func(ctx context.Context, index int) error {
+		_, err := a.readBlocks(ctx, s.blocks[index])
 		return err
-	})
+	}); err != nil {
+		return err
+	}
+	base, err := a.readSnapshot(ctx, s.sequence)
+	if err != nil {
+		return err
+	}
+	return a.verifyLayers(ctx, base, isVerified)
 }
 
 // verifyLayers skips the subtrees in isVerified, and adds those of s unless it fails.

@@ -15,15 +15,17 @@ import (
 type Target struct {
 	// Height, unless 0, selects the state at exactly that height.
 	Height uint64
-	// Time, unless zero, selects the last state at or before it.
+	// Time, unless zero, selects the state that the cluster had at that time.
 	Time time.Time
-	// SkipsLaterTakedowns keeps the documents that were taken down after the state.
+	// SkipsLaterTakedowns omits the archive's takedowns and deletions of accounts that the state lacks.
 	SkipsLaterTakedowns bool
 }
 
-// isPassedBy reports whether a block is later than the state that t selects.
-func (t Target) isPassedBy(height uint64, timestamp int64) bool {
-	return t.Height != 0 && height > t.Height || !t.Time.IsZero() && time.UnixMicro(timestamp).After(t.Time)
+func (t Target) selectsNewest() bool { return t.Height == 0 && t.Time.IsZero() }
+
+// isPassedBy reports whether state is later than the one that t selects.
+func (t Target) isPassedBy(state stateID) bool {
+	return t.Height != 0 && state.height > t.Height || !t.Time.IsZero() && state.getTime().After(t.Time)
 }
 
 // Point is a state that an archive can restore.
@@ -34,100 +36,99 @@ type Point struct {
 
 	archive *Archive
 	target  Target
-	base    *snapshot
+	// spans has those of the whole archive. That at spanIndex has the state, and base is its snapshot.
+	spans     []*span
+	spanIndex int
+	base      *snapshot
 	// blocks leads from base to the first certificate at or above Height.
 	blocks []blockObject
-	// laterSequences has the snapshots after base, and allBlocks the blocks of the whole archive.
-	laterSequences []uint64
-	allBlocks      []blockObject
 }
 
-// FindPoint returns the state that target selects.
+// FindPoint returns the state that target selects. If the archive does not cover that, the error names the nearest states that it covers.
 func (a *Archive) FindPoint(ctx context.Context, target Target) (*Point, error) {
-	sequences, err := a.requireSequences(ctx)
+	spans, err := a.readSpans(ctx)
 	if err != nil {
 		return nil, err
 	}
-	p := &Point{archive: a, target: target, Height: noHeight}
-	if p.allBlocks, err = a.listBlockObjects(ctx); err != nil {
-		return nil, err
-	}
+	var earliest *span
 	var damage error
-	for index, sequence := range slices.Backward(sequences) {
-		s, err := a.readSnapshot(ctx, sequence)
-		// An exact height is the same state from any snapshot.
-		if errors.Is(err, ErrDamaged) && target.Height != 0 {
-			damage = err
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		nextHeight := p.Height
-		p.base, p.Height, p.Timestamp, p.laterSequences = s, s.getHeader().Height, s.getHeader().Timestamp, sequences[index+1:]
-		if !target.isPassedBy(p.Height, p.Timestamp) {
-			if err := p.advanceThroughBlocks(ctx, nextHeight); err != nil {
+	for index, s := range slices.Backward(spans) {
+		switch {
+		case s.damage != nil && target.selectsNewest():
+			return nil, s.damage
+		case s.damage != nil: // A height or a time has the same state from any snapshot.
+			damage = s.damage
+		case target.isPassedBy(s.first):
+			earliest = s
+		default:
+			state, err := a.findState(ctx, s, target)
+			if err == nil {
+				err = s.checkState(state, target)
+			}
+			if err != nil {
 				return nil, errors.Join(err, damage)
 			}
-			return p, nil
+			p := &Point{Height: state.height, Timestamp: state.timestamp, archive: a, target: target, spans: spans, spanIndex: index}
+			if state != s.first {
+				p.blocks = s.blocks[:1+slices.IndexFunc(s.blocks, func(object blockObject) bool { return object.isCertified && object.lastHeight >= p.Height })]
+			}
+			p.base, err = a.readSnapshot(ctx, s.sequence)
+			return p, err
 		}
 	}
-	if p.base == nil {
+	if earliest == nil {
 		return nil, damage
 	}
-	return nil, errors.Join(fmt.Errorf("the archive starts later than requested, at %s", p.formatState()), damage)
+	return nil, errors.Join(fmt.Errorf("the archive starts later than requested, at %v", earliest.first), damage)
 }
 
-// advanceThroughBlocks moves p from its base to the last block that does not pass its target. nextHeight is that of the next snapshot.
-func (p *Point) advanceThroughBlocks(ctx context.Context, nextHeight uint64) (err error) {
-	objects, gap := selectBlockObjects(p.allBlocks, p.Height, nextHeight)
-	// count is that of the objects whose first block does not pass the target.
-	count := sort.Search(len(objects), func(index int) bool {
-		if p.target.Time.IsZero() || err != nil {
-			return p.target.isPassedBy(objects[index].firstHeight, 0)
+// findState returns the last state of s that does not pass target, which its first does not.
+func (a *Archive) findState(ctx context.Context, s *span, target Target) (state stateID, err error) {
+	if state = s.first; state.height == target.Height {
+		return state, nil
+	}
+	// count is that of the objects whose first block does not pass target.
+	count := sort.Search(len(s.blocks), func(index int) bool {
+		if target.Time.IsZero() || err != nil {
+			return target.isPassedBy(stateID{height: s.blocks[index].firstHeight})
 		}
 		var blocks *statesync.BlockRange
-		blocks, err = p.archive.readBlocks(ctx, objects[index])
-		return err != nil || p.target.isPassedBy(0, blocks.Blocks[0].Timestamp)
+		blocks, err = a.readBlocks(ctx, s.blocks[index])
+		return err != nil || target.isPassedBy(stateID{timestamp: blocks.Blocks[0].Timestamp})
 	})
+	if err != nil || count == 0 {
+		return state, err
+	}
+	blocks, err := a.readBlocks(ctx, s.blocks[count-1])
 	if err != nil {
-		return err
+		return state, err
 	}
-	if count > 0 && p.Height != p.target.Height {
-		blocks, err := p.archive.readBlocks(ctx, objects[count-1])
-		if err != nil {
-			return err
-		}
-		for _, block := range blocks.Blocks {
-			if block.Height > p.Height && !p.target.isPassedBy(block.Height, block.Timestamp) {
-				p.Height, p.Timestamp = block.Height, block.Timestamp
-			}
+	for _, block := range blocks.Blocks {
+		if candidate := (stateID{block.Height, block.Timestamp}); block.Height > state.height && !target.isPassedBy(candidate) {
+			state = candidate
 		}
 	}
-	if p.Height > p.base.getHeader().Height {
-		p.blocks = objects[:1+slices.IndexFunc(objects, func(object blockObject) bool { return object.isCertified && object.lastHeight >= p.Height })]
-	}
+	return state, nil
+}
+
+// checkState returns an error unless state, the result of findState, is the one that target selects.
+func (s *span) checkState(state stateID, target Target) error {
+	requested := FormatTime(target.Time)
 	switch {
-	case p.Height == p.target.Height:
+	case state.height == target.Height || state.getTime().Equal(target.Time) || state.height < s.getLastHeight() || s.isContinued():
 		return nil
-	case gap != nil && p.Height == getLastHeight(p.base, objects):
-		return fmt.Errorf("%w; the last state before them has %s", gap, p.formatState())
-	case p.target.Height != 0:
-		return fmt.Errorf("the archive has no state at height %d; the last one before it has %s", p.target.Height, p.formatState())
+	case target.selectsNewest() && s.gap == nil:
+		return nil
+	case target.selectsNewest():
+		return fmt.Errorf("%w; the last state before them has %v", s.gap, state)
+	case target.Height != 0:
+		requested = fmt.Sprint("height ", target.Height)
 	}
-	return nil
-}
-
-// getLastHeight returns the height to which blocks lead from base.
-func getLastHeight(base *snapshot, blocks []blockObject) uint64 {
-	if len(blocks) == 0 {
-		return base.getHeader().Height
+	nearest := "the last one before it has " + state.String()
+	if s.next != nil {
+		nearest += ", and the first one after it has " + s.next.first.String()
 	}
-	return blocks[len(blocks)-1].lastHeight
-}
-
-func (p *Point) formatState() string {
-	return fmt.Sprintf("height %d, %s", p.Height, time.UnixMicro(p.Timestamp).UTC().Format(time.RFC3339Nano))
+	return errors.Join(fmt.Errorf("the archive has no state at %s; %s", requested, nearest), s.gap)
 }
 
 // GetID returns a text that differs for points with different results.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,52 +15,70 @@ type PruneResult struct {
 	DeletedCount int
 }
 
-// Prune deletes each snapshot that is more than the retention older than the newest, and then the layers and the blocks that no
-// other one needs. It uses certified times, so no clock can make it delete more. It deletes nothing if an index that it reads is damaged.
+// Prune deletes each snapshot that no state of the retention needs, and then the layers and the blocks that no other one needs. The retention
+// ends at the newest snapshot. It uses certified times, so no clock can make it delete more. It deletes nothing if it needs a damaged index.
 func (a *Archive) Prune(ctx context.Context) (result PruneResult, err error) {
-	sequences, err := a.requireSequences(ctx)
+	spans, err := a.readSpans(ctx)
 	if err != nil {
 		return result, err
 	}
-	var minTime time.Time
-	var minHeight uint64
+	newest := spans[len(spans)-1]
+	result.Retention = newest.retention
+	minTime := newest.first.getTime().Add(-newest.retention)
 	isNeeded := map[string]bool{}
-	for index, sequence := range slices.Backward(sequences) {
-		s, err := a.readSnapshot(ctx, sequence)
-		if err != nil {
+	for index, s := range slices.Backward(spans) {
+		if isExpired, err := a.endsBefore(ctx, s, minTime); err != nil {
 			return result, err
-		}
-		if index == len(sequences)-1 {
-			result.Retention, minTime = s.Retention, s.getHeader().Time().Add(-s.Retention)
-		}
-		if s.getHeader().Time().Before(minTime) {
+		} else if isExpired {
 			result.DeletedCount = index + 1
 			break
 		}
-		minHeight = s.getHeader().Height
-		isNeeded[getSnapshotName(sequence)] = true
-		for _, stored := range slices.Concat(s.Chains...) {
+		base, err := a.readSnapshot(ctx, s.sequence)
+		if err != nil {
+			return result, err
+		}
+		isNeeded[getSnapshotName(s.sequence)] = true
+		for _, stored := range slices.Concat(base.Chains...) {
 			isNeeded[stored.Name] = true
 		}
 	}
 	// In ascending order, so that a concurrent listing cannot take an expired snapshot for the newest.
-	for _, sequence := range sequences[:result.DeletedCount] {
-		if err := a.objects.Delete(ctx, getSnapshotName(sequence)); err != nil {
-			return result, fmt.Errorf("delete object %s: %w", getSnapshotName(sequence), err)
+	for _, s := range spans[:result.DeletedCount] {
+		if err := a.objects.Delete(ctx, getSnapshotName(s.sequence)); err != nil {
+			return result, fmt.Errorf("delete object %s: %w", getSnapshotName(s.sequence), err)
 		}
 	}
 	for _, prefix := range []string{snapshotPrefix, layerPrefix} {
 		if err := a.deleteObjects(ctx, prefix, func(name string) bool {
 			sequence, _, isValid := parseNumber(name, prefix)
-			return isValid && sequence <= sequences[len(sequences)-1] && !isNeeded[name]
+			return isValid && sequence <= newest.sequence && !isNeeded[name]
 		}); err != nil {
 			return result, err
 		}
 	}
 	return result, a.deleteObjects(ctx, blockPrefix, func(name string) bool {
 		object, isValid := parseBlockName(name)
-		return isValid && object.lastHeight <= minHeight
+		return isValid && object.lastHeight <= spans[result.DeletedCount].first.height
 	})
+}
+
+// endsBefore reports whether the archive needs s for no state from minTime on.
+func (a *Archive) endsBefore(ctx context.Context, s *span, minTime time.Time) (bool, error) {
+	switch {
+	case s.damage != nil:
+		return false, s.damage
+	case s.next == nil || !s.first.getTime().Before(minTime):
+		return false, nil
+	case !s.next.first.getTime().After(minTime) || len(s.blocks) == 0 && s.gap == nil:
+		return true, nil
+	case s.isContinued() || s.gap != nil: // An operator may put the missing objects back.
+		return false, nil
+	}
+	last, err := a.readLastState(ctx, s)
+	if errors.Is(err, ErrDamaged) {
+		return false, nil
+	}
+	return last.getTime().Before(minTime), err
 }
 
 // deleteObjects deletes the objects under prefix that isObsolete selects.

@@ -53,7 +53,7 @@ func (a *Archive) startReplay(ctx context.Context, base *snapshot, directory str
 }
 
 // executeBlocks executes the blocks of objects up to maxHeight, and compares each header that has a certificate with it. objects is a
-// result of selectBlockObjects. afterBlock may be nil.
+// prefix of the blocks of a span. afterBlock may be nil.
 func (r *replay) executeBlocks(ctx context.Context, objects []blockObject, maxHeight uint64, afterBlock func() error) error {
 	if len(objects) == 0 {
 		return nil

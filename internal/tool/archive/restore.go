@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 
@@ -12,74 +13,86 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
-// Import verifies the state of p, writes it to a new store in directory, and returns its metadata and the number of later takedowns
-// that it has applied. Those get takedownHeight, which must be above all heights of the archive. directory also serves as scratch space.
-func (p *Point) Import(ctx context.Context, directory string, takedownHeight uint64) (_ *checkpoint.Metadata, takedownCount int, err error) {
-	trials := &trialRunner{point: p, directory: directory, takedowns: state.TakedownSet{}}
+// ErasureCounts has the numbers of the erasures that Import has added to the state of its point.
+type ErasureCounts struct {
+	Takedowns, AccountDeletions int
+}
+
+// Import verifies the state of p, writes it to a new store in directory, and returns its metadata. The takedowns and deletions of accounts
+// that it adds get erasureHeight, which must be above all heights of the archive. directory also serves as scratch space.
+func (p *Point) Import(ctx context.Context, directory string, erasureHeight uint64) (_ *checkpoint.Metadata, counts ErasureCounts, err error) {
+	trials := &trialRunner{point: p, directory: directory, takedowns: state.TakedownSet{}, deletedAccounts: state.DeletedAccountSet{}}
 	if !p.target.SkipsLaterTakedowns {
-		if err := trials.collectTakedowns(ctx); err != nil {
-			return nil, 0, fmt.Errorf("read the takedowns after height %d, which --skip-later-takedowns omits: %w", p.Height, err)
+		if err := trials.collectErasures(ctx); err != nil {
+			return nil, counts, fmt.Errorf("read the takedowns that height %d lacks, which --skip-later-takedowns omits: %w", p.Height, err)
 		}
 	}
 	hasCertificate := len(p.blocks) == 0 || p.blocks[len(p.blocks)-1].lastHeight == p.Height
 	if !hasCertificate && trials.headerHash == (certificate.Hash{}) {
 		if err := trials.runTrial(ctx, p.base, p.blocks); err != nil {
-			return nil, 0, err
+			return nil, counts, err
 		}
 	}
 	r, err := p.archive.startReplay(ctx, p.base, directory)
 	if err != nil {
-		return nil, 0, err
+		return nil, counts, err
 	}
 	defer func() { err = errors.Join(err, r.close()) }()
 	if err := r.executeBlocks(ctx, p.blocks, p.Height, nil); err != nil {
-		return nil, 0, err
+		return nil, counts, err
 	}
 	if !hasCertificate && r.metadata.HeaderHash != trials.headerHash {
-		return nil, 0, fmt.Errorf("the header of height %d has the hash %x, expected %x, which the next certificate covers", p.Height, r.metadata.HeaderHash, trials.headerHash)
+		return nil, counts, fmt.Errorf("the header of height %d has the hash %x, expected %x, which the next certificate covers", p.Height, r.metadata.HeaderHash, trials.headerHash)
 	}
-	if takedownCount, err = r.machine.ApplyTakedowns(trials.takedowns, takedownHeight, p.Timestamp, func() error { return r.releaseResources(ctx) }); err != nil {
-		return nil, 0, err
+	releaseResources := func() error { return r.releaseResources(ctx) }
+	if counts.Takedowns, err = r.machine.ApplyTakedowns(trials.takedowns, erasureHeight, p.Timestamp, releaseResources); err != nil {
+		return nil, counts, err
 	}
-	return r.metadata, takedownCount, r.saveCheckpoint()
+	if counts.AccountDeletions, err = r.machine.ApplyAccountDeletions(trials.deletedAccounts, erasureHeight, p.Timestamp, releaseResources); err != nil {
+		return nil, counts, err
+	}
+	return r.metadata, counts, r.saveCheckpoint()
 }
 
-// trialRunner restores states beyond a point, and discards them. Only an execution tells which takedowns of a block have
+// trialRunner restores other states than that of a point, and discards them. Only an execution tells which takedowns of a block have
 // been applied, and connects a block without a certificate to the next one that has it.
 type trialRunner struct {
 	point     *Point
 	directory string
 	takedowns state.TakedownSet
+	// deletedAccounts has only those of states after the point. One that an earlier restore has undone may be in use, even by another person.
+	deletedAccounts state.DeletedAccountSet
 	// headerHash is that of the point, once a trial has passed it and reached a certificate.
 	headerHash certificate.Hash
 }
 
-// collectTakedowns finds the takedowns after the point. The newest state has them all, except those of a collection that has been
-// dropped, and those that a restore has undone. So this also runs from each snapshot that a schema change or a restore has followed.
-func (t *trialRunner) collectTakedowns(ctx context.Context) error {
-	p := t.point
-	for current, sequences := p.base, p.laterSequences; current != nil; {
-		var next *snapshot
-		nextHeight := uint64(noHeight)
-		if len(sequences) > 0 {
-			var err error
-			if next, err = p.archive.readSnapshot(ctx, sequences[0]); err != nil {
-				return err
-			}
-			sequences, nextHeight = sequences[1:], next.getHeader().Height
+// collectErasures finds the takedowns and deletions that the point may lack: those after it, and those of earlier histories. The last state
+// of a history has them all, except the takedowns of a collection that has been dropped. So this also runs each span before a schema change.
+func (t *trialRunner) collectErasures(ctx context.Context) error {
+	p, historyIndex := t.point, 0
+	if restoreHeight := p.spans[p.spanIndex].restoreHeight; restoreHeight != 0 {
+		historyIndex = slices.IndexFunc(p.spans, func(s *span) bool { return s.restoreHeight == restoreHeight })
+	}
+	for index, s := range p.spans {
+		switch {
+		case index >= historyIndex && index < p.spanIndex:
+			continue
+		case s.damage != nil:
+			return s.damage
+		case s.next != nil && s.next.catalogDigest == s.catalogDigest && s.next.restoreHeight == s.restoreHeight:
+			continue
+		case s.gap != nil:
+			return s.gap
+		case s.getLastHeight() == p.Height:
+			continue
 		}
-		if next == nil || !slices.Equal(current.Catalog, next.Catalog) || current.RestoreHeight != next.RestoreHeight {
-			blocks, gap := selectBlockObjects(p.allBlocks, current.getHeader().Height, nextHeight)
-			if gap != nil {
-				return gap
-			}
-			if getLastHeight(current, blocks) > p.Height {
-				if err := t.runTrial(ctx, current, blocks); err != nil {
-					return err
-				}
-			}
+		base, err := p.archive.readSnapshot(ctx, s.sequence)
+		if err == nil {
+			err = t.runTrial(ctx, base, s.blocks)
 		}
-		current = next
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -91,7 +104,7 @@ func (t *trialRunner) runTrial(ctx context.Context, base *snapshot, blocks []blo
 		return err
 	}
 	collectsTakedowns, previousSchema := !t.point.target.SkipsLaterTakedowns, r.machine.GetSchema()
-	err = r.executeBlocks(ctx, blocks, noHeight, func() error {
+	err = r.executeBlocks(ctx, blocks, math.MaxUint64, func() error {
 		if r.metadata.Position.Height == t.point.Height {
 			t.headerHash = r.metadata.HeaderHash
 		}
@@ -104,6 +117,9 @@ func (t *trialRunner) runTrial(ctx context.Context, base *snapshot, blocks []blo
 	})
 	if err == nil && collectsTakedowns {
 		err = t.takedowns.AddState(r.store.Latest())
+	}
+	if err == nil && collectsTakedowns && r.metadata.Position.Height > t.point.Height {
+		err = t.deletedAccounts.AddState(r.store.Latest())
 	}
 	return errors.Join(err, r.close(), os.RemoveAll(t.directory))
 }

@@ -30,7 +30,7 @@ func TestSnapshotSizeFollowsTheChange(t *testing.T) {
 	f.putPosts(postCount, 2*postCount, 1)
 	third := f.addSnapshot(archive.SnapshotOptions{})
 	f.requireRestore(archive.Target{Height: first.Header.Height}, firstTexts)
-	f.requireRestore(archive.Target{Time: second.Header.Time().Add(time.Microsecond)}, secondTexts)
+	f.requireRestore(archive.Target{Time: second.Header.Time()}, secondTexts)
 	f.requireRestore(archive.Target{}, f.texts)
 	_, err := f.restoreState(archive.Target{Height: third.Header.Height + 1})
 	requireError(t, err, "the archive has no state at height")

@@ -52,6 +52,10 @@ type SnapshotOptions struct {
 	CheckHeader func(*certificate.Header) error
 	// OnDamage, unless nil, receives each damage to the previous snapshot that the new one avoids. Calls may be concurrent.
 	OnDamage func(error)
+	// OnWait, unless nil, receives the tasks of a schema change for which the snapshot waits, whenever they change.
+	OnWait func(tasks []string)
+	// AfterCommit, unless nil, runs once the snapshot is stored, and while its lease is still being renewed.
+	AfterCommit func(SnapshotResult)
 }
 
 // SnapshotResult describes an added snapshot.
@@ -95,16 +99,26 @@ func (a *Archive) AddSnapshot(ctx context.Context, source SnapshotSource, option
 		current.Chains[index], err = w.writeSubtree(ctx, &current.subtrees[index])
 		return err
 	}); err != nil {
+		// The pruning that follows another writer's snapshot deletes the temporary files of this one.
+		if sequences, _ := a.listSequences(ctx); len(sequences) > 0 && sequences[len(sequences)-1] >= current.sequence {
+			return result, ErrConcurrentSnapshot
+		}
 		return result, err
 	}
 	indexBytes, err := a.commitSnapshot(ctx, current)
+	if err != nil {
+		return result, err
+	}
 	result = SnapshotResult{Header: *current.getHeader(), WrittenBytes: w.writtenBytes.Load() + indexBytes, TotalBytes: indexBytes, ReadBytes: w.readBytes.Load()}
 	sizes := map[string]int64{} // The halves of a split subtree share layers.
 	for _, stored := range slices.Concat(current.Chains...) {
 		result.TotalBytes += stored.StoredBytes - sizes[stored.Name]
 		sizes[stored.Name] = stored.StoredBytes
 	}
-	return result, err
+	if options.AfterCommit != nil {
+		options.AfterCommit(result)
+	}
+	return result, nil
 }
 
 // prepareSnapshot reads the newest snapshot, and leases the next one.
@@ -122,7 +136,13 @@ func (w *snapshotWriter) prepareSnapshot(ctx context.Context, options SnapshotOp
 	default:
 		previousHeight = w.previous.getHeader().Height
 	}
-	offer, err := w.source.FetchOffer(ctx, previousHeight)
+	// The listing may take longer than an unused lease lasts.
+	if !options.IsFull {
+		if w.layerSizes, err = a.objects.List(ctx, layerPrefix); err != nil {
+			return err
+		}
+	}
+	offer, err := waitForOffer(ctx, w.source, previousHeight, options.OnWait)
 	if err != nil {
 		return err
 	}
@@ -142,14 +162,10 @@ func (w *snapshotWriter) prepareSnapshot(ctx context.Context, options SnapshotOp
 			return err
 		}
 	}
-	if w.takedowns, err = newTakedownFilter(offer, !bytes.Equal(offer.Catalog, w.previous.Catalog)); err != nil {
-		return err
-	}
+	w.takedowns, err = newTakedownFilter(offer, !bytes.Equal(offer.Catalog, w.previous.Catalog) || offer.RestoreHeight != w.previous.RestoreHeight)
 	if options.IsFull {
 		w.previous = &snapshot{}
-		return nil
 	}
-	w.layerSizes, err = a.objects.List(ctx, layerPrefix)
 	return err
 }
 
@@ -263,10 +279,15 @@ func (a *Archive) commitSnapshot(ctx context.Context, s *snapshot) (int64, error
 		return 0, err
 	}
 	name, compressed := getSnapshotName(s.sequence), compressObject(content)
-	if err := a.objects.Create(ctx, name, compressed); errors.Is(err, fs.ErrExist) {
-		return 0, ErrConcurrentSnapshot
-	} else if err != nil {
-		return 0, fmt.Errorf("write object %s: %w", name, err)
+	if err := a.objects.Create(ctx, name, compressed); err != nil {
+		// The write may have taken effect and lost its response, and its repetition then finds the name taken.
+		switch stored, readErr := a.objects.Get(ctx, name); {
+		case readErr == nil && bytes.Equal(stored, compressed):
+		case readErr == nil || errors.Is(err, fs.ErrExist) && errors.Is(readErr, fs.ErrNotExist):
+			return 0, ErrConcurrentSnapshot
+		default:
+			return 0, fmt.Errorf("write object %s: %w", name, err)
+		}
 	}
 	// The name is also free if another writer has used it, and that snapshot has been pruned along with the layers of s.
 	isStale, err := a.isStaleIndex(ctx, s.sequence, content)

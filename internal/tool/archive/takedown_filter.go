@@ -18,11 +18,12 @@ type takedownFilter struct {
 	scope         store.PurgeScope
 	fingerprints  map[store.Fingerprint]bool
 	fingerprinter store.Fingerprinter
-	// hasNewSchema restarts every chain that would have a former entry. So fingerprinter understands all entries of all chains.
-	hasNewSchema bool
+	// restartsChains restarts every chain that would have a former entry. It is set after a schema change, so that fingerprinter understands
+	// all entries of all chains, and after a restore, whose state may have erasures below the height at which scope starts.
+	restartsChains bool
 }
 
-func newTakedownFilter(offer *statesync.ArchiveOffer, hasNewSchema bool) (*takedownFilter, error) {
+func newTakedownFilter(offer *statesync.ArchiveOffer, restartsChains bool) (*takedownFilter, error) {
 	public, err := schema.Parse(offer.Catalog.GetPart(0).Data)
 	if err != nil {
 		return nil, fmt.Errorf("the replica's schema: %w", err)
@@ -31,7 +32,7 @@ func newTakedownFilter(offer *statesync.ArchiveOffer, hasNewSchema bool) (*taked
 	if err != nil {
 		return nil, fmt.Errorf("the replica's schema: %w", err)
 	}
-	f := &takedownFilter{offer.PurgeScope, map[store.Fingerprint]bool{}, state.NewFingerprinter(current), hasNewSchema}
+	f := &takedownFilter{offer.PurgeScope, map[store.Fingerprint]bool{}, state.NewFingerprinter(current), restartsChains}
 	for _, fingerprint := range offer.PurgeScope.Fingerprints {
 		f.fingerprints[fingerprint] = true
 	}
@@ -41,11 +42,11 @@ func newTakedownFilter(offer *statesync.ArchiveOffer, hasNewSchema bool) (*taked
 // getPredicate returns the test for the former entries of a tree that must be erased, for one goroutine. It is nil if that
 // is none of them, or all of them, as coversAll then says.
 func (f *takedownFilter) getPredicate(treeName string) (isErased func(trie.Leaf) bool, coversAll bool) {
-	if !f.hasNewSchema && !slices.Contains(f.scope.Trees, treeName) {
+	if !f.restartsChains && !slices.Contains(f.scope.Trees, treeName) {
 		return nil, false
 	}
 	appendFingerprints := f.fingerprinter[treeName]
-	if f.hasNewSchema || appendFingerprints == nil || slices.Contains(f.scope.WholeTrees, treeName) {
+	if f.restartsChains || appendFingerprints == nil || slices.Contains(f.scope.WholeTrees, treeName) {
 		return nil, true
 	}
 	var buffer []store.Fingerprint

@@ -26,6 +26,8 @@ type ArchiveOptions struct {
 	Directory string
 	// AllowsLoss accepts a snapshot that lacks acknowledged writes.
 	AllowsLoss bool
+	// HoldsLog makes the replica keep the blocks after the snapshot for as long as its state.
+	HoldsLog bool
 }
 
 // OpenArchive returns the archive at location, for the cluster of the replica or the replicas in directory. They need not run.
@@ -77,7 +79,7 @@ func tryArchiveSources(ctx context.Context, directories []string, options Archiv
 	for _, directory := range directories {
 		client, adminURL, err := newAdminClient(directory)
 		if err == nil {
-			if err = use(&archiveSource{client, adminURL, options.AllowsLoss}); !errors.Is(err, errArchiveSource) || ctx.Err() != nil {
+			if err = use(&archiveSource{client, adminURL, options}); !errors.Is(err, errArchiveSource) || ctx.Err() != nil {
 				return err
 			}
 		}
@@ -90,16 +92,17 @@ var errArchiveSource = errors.New("request to the replica")
 
 // archiveSource is the client of one replica's admin address.
 type archiveSource struct {
-	client     *http.Client
-	adminURL   string
-	allowsLoss bool
+	client   *http.Client
+	adminURL string
+	options  ArchiveOptions
 }
 
 // post returns the body of the response. Its errors wrap errArchiveSource.
 func (s *archiveSource) post(ctx context.Context, path string, height uint64, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, archiveRequestTimeout)
 	defer cancel()
-	url := fmt.Sprintf("%s%s?%s=%d&%s=%t", s.adminURL, path, api.ArchiveHeightParameter, height, api.AllowLossParameter, s.allowsLoss)
+	url := fmt.Sprintf("%s%s?%s=%d&%s=%t&%s=%t", s.adminURL, path, api.ArchiveHeightParameter, height,
+		api.AllowLossParameter, s.options.AllowsLoss, api.HoldLogParameter, s.options.HoldsLog)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

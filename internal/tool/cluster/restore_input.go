@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/schollz/progressbar/v3"
 
@@ -75,10 +76,13 @@ func openArchiveInput(ctx context.Context, location string, target archive.Targe
 		return nil, fmt.Errorf("%s: %w", location, err)
 	}
 	importState := func(ctx context.Context, directory string, restoreHeight uint64) (*checkpoint.Metadata, error) {
-		fmt.Fprintf(progress, "Restoring height %d from %s.\n", point.Height, location)
-		metadata, takedownCount, err := point.Import(ctx, directory, restoreHeight-1)
-		if err == nil && takedownCount > 0 {
-			fmt.Fprintf(progress, "Takedowns from after that height that were applied too: %d.\n", takedownCount)
+		fmt.Fprintf(progress, "Restoring height %d, %s, from %s.\n", point.Height, archive.FormatTime(time.UnixMicro(point.Timestamp)), location)
+		metadata, counts, err := point.Import(ctx, directory, restoreHeight-1)
+		if err == nil && counts.Takedowns > 0 {
+			fmt.Fprintf(progress, "Takedowns that this state lacks, and that were applied too: %d. --skip-later-takedowns omits them.\n", counts.Takedowns)
+		}
+		if err == nil && counts.AccountDeletions > 0 {
+			fmt.Fprintf(progress, "Later deletions of accounts that were applied too: %d. --skip-later-takedowns omits them.\n", counts.AccountDeletions)
 		}
 		return metadata, err
 	}

@@ -60,8 +60,14 @@ func openBucket(location string) (Store, error) {
 		return nil, errors.New("an archive in S3 needs the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
 	b := &bucket{name: parsed.Host, prefix: strings.TrimPrefix(strings.Trim(parsed.Path, "/")+"/", "/")}
+	isSecure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(isSecure)
+	if err != nil {
+		return nil, err
+	}
 	b.client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: endpoint.Scheme == "https", Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")),
+		Creds: credentials.NewStaticV4(keyID, secret, os.Getenv("AWS_SESSION_TOKEN")), Secure: isSecure, Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")),
+		Transport: bufferingTransport{transport, transport.ResponseHeaderTimeout},
 	})
 	return b, err
 }

@@ -1,0 +1,30 @@
+# A restore undid erasures (partly open)
+
+**Found by** an independent test for the first case. The others were in the manual.
+
+**Symptom.** A restore of the archive's newest state served a post that an earlier history in that archive had taken down. A restore to an earlier state brought back the accounts that were deleted after it.
+
+**Cause.** The restore read only the states after its own, and only their tombstones.
+
+**Fix.** It also reads the last state of each earlier history. It starts each deletion of an account that a later state has, and the restored cluster's jobs finish it.
+It takes no deletion from an earlier history, because that account has been in use since, perhaps by another person. It keeps the admins if it would delete all of them, because nobody could then administer the cluster.
+
+**Cost.** While the archive has an earlier history, a restore takes one more run for that, and one for each of its schema changes. It fails on damage there, unless it gets `--skip-later-takedowns`. Undoing a mistaken deletion of an account now needs that flag.
+
+**Test.** `TestRestoreOfTheNewestStateAppliesATakedownOfAnEarlierHistory`, `TestRestoreRepeatsLaterDeletionsOfAccounts`.
+
+## What stays open
+
+**A restore from a file undoes later takedowns and deletions.** The file is complete before they happen, and a restore must work when that file and the keys are all that is left.
+The replicas' old data has them, but a restore requires that to be moved away, and it is usually lost or the reason for the restore. So a fix needs a second, continuously written input. The archive is that input.
+`TestKnownIssueRestoreOfAFileUndoesALaterTakedown` shows it.
+
+**Archived blocks keep a taken-down text until they expire.** A restore verifies a state by executing the blocks up to a certificate, and each root from the write to the takedown has the hash of that text.
+
+| Option | Why not |
+|---|---|
+| Remove the text from the block | The write's signature fails, the roots differ, and no state from there to the next snapshot can be verified |
+| Keep only the hash of the text | Execution needs the bytes: for each index entry and pinned copy, the quotas and the measured work. A block format with such writes needs new execution rules and certificates |
+| Delete the blocks from the write on | One takedown deletes up to a day of restorable states, and the earlier snapshots have the text too. That breaks the retention's promise |
+
+`--retention` bounds the time. `TestKnownIssueArchivedBlocksKeepATakenDownText` shows it.
