@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -125,6 +126,12 @@ func (r *Replica) addConsensusStatus(status *api.Status, node consensus.Status) 
 	status.ClockUncertaintySeconds = node.LeaderClockOffset.Uncertainty.Seconds()
 	if node.HasLeader {
 		status.Leader = &node.Leader
+	}
+	if node.WaitReason != "" {
+		// Consensus takes such a voter for stopped, and would advise starting it without its data.
+		if voter, cause := r.network.FindIncompatiblePeer(slices.Sorted(maps.Keys(r.roster.Load().GetPastAndPresentVoters()))); cause != nil {
+			node.WaitReason = fmt.Sprintf("waiting for voter %d, which runs but cannot connect to this replica: %v", voter, cause)
+		}
 	}
 	for _, reason := range []string{node.WaitReason, node.ClockFault, node.LostVoterWarning, r.deletions.getWarning()} {
 		if reason != "" {

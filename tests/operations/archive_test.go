@@ -164,3 +164,17 @@ func TestBlocksContinueASnapshotThatOutlastsTheLog(t *testing.T) {
 		t.Errorf("the archive has %+v, expected one snapshot with the blocks up to height %d", descriptions, f.session.Height())
 	}
 }
+
+func TestReplicaWithAnotherRestoreNamesItsIncompatiblePeers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 2})
+	location := filepath.Join(t.TempDir(), "archive")
+	mustRunCommand(t, "archive", "snapshot", "--dir", f.Directory, location)
+	f.Kill()
+	f.removeData(0, 1)
+	for _, process := range f.Replicas {
+		mustRunCommand(t, "restore", "--dir", process.Directory, location) // Each chooses its own height.
+		requireNoError(t, process.Start())
+	}
+	f.waitForReason(0, "voter 1, which runs but cannot connect to this replica: incompatible peer: the members.json files differ in their cluster or last restore")
+}

@@ -41,6 +41,7 @@ func (s *sender) run() {
 		case <-s.queue.ready:
 		}
 		c, err := s.transport.dial(ctx, s.peer.Peer, s.lane)
+		s.peer.recordDial(err)
 		if err == nil {
 			s.writePackets(c)
 			// The peer may lack what was written last, and may have restarted.

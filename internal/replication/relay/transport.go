@@ -57,6 +57,8 @@ type peerState struct {
 	senders   [laneCall]*sender
 	incoming  [laneCall]*connection
 	idleCalls []*connection
+	// incompatibility is the error of a sender's last dial if that wraps ErrIncompatiblePeer, and otherwise nil.
+	incompatibility atomic.Pointer[error]
 }
 
 func (t *transport) setPeers(peers []Peer) error {
