@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 	unauthorizedBurst = 5000
 	// decodingChunkBytes of a request's writes are decoded before the next request has its turn.
 	decodingChunkBytes = 8 << 10
-	// maxAccountBatchCount bounds the concurrent reads of a chunk's accounts, each of which may hold its leaves outside the cache.
-	maxAccountBatchCount = 32
 )
 
 // keyKind is what a write's key is to its account. Every key of an absent or suspended account is unauthorized.
@@ -48,10 +45,6 @@ type intake struct {
 	clusterID  certificate.ClusterID
 	verifier   *write.Verifier
 	signatures *signatureQueue
-	// decoders is a semaphore that limits decoding to half of the processors.
-	decoders chan struct{}
-	// accountReaders is a semaphore with maxAccountBatchCount permits.
-	accountReaders chan struct{}
 	// unauthorized limits the writes that will probably be rejected for their key.
 	unauthorized *rate.Limiter
 
@@ -63,7 +56,6 @@ func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
 	verifier := write.NewVerifier(clusterID[:], keyCacheBytes)
 	return &intake{
 		clusterID: clusterID, verifier: verifier, signatures: newSignatureQueue(verifier.VerifySignatures),
-		decoders: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), accountReaders: make(chan struct{}, maxAccountBatchCount),
 		verified: make(map[signaturePrefix][]byte), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
@@ -71,9 +63,11 @@ func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
 func (i *intake) run(ctx context.Context) { i.signatures.run(ctx) }
 
 // hold returns the result keys of all encoded writes, and the writes to forward if those are all well formed
-// and validly signed. The caller passes them to release when its request ends.
-func (i *intake) hold(root *Root, encoded [][]byte) (keys []write.ResultKey, admitted []*pendingWrite, err error) {
-	keys, admitted, headers, err := i.admitWrites(root, encoded)
+// and validly signed. The caller passes them to release when its request ends. getRoot returns the newest root or nil, and is called
+// for each chunk, because an earlier root may leave the window during a wait for admission.
+func (i *intake) hold(getRoot func() *Root, encoded [][]byte, admission Admission) (keys []write.ResultKey, admitted []*pendingWrite, err error) {
+	defer admission.Release()
+	keys, admitted, headers, err := i.admitWrites(getRoot, encoded, admission)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -88,8 +82,11 @@ func (i *intake) hold(root *Root, encoded [][]byte) (keys []write.ResultKey, adm
 	for position, pending := range admitted {
 		forwarded[position] = pending.data
 	}
-	for position := 0; position < len(forwarded); {
-		if position, err = i.decodeChunk(forwarded, position, write.Validate); err != nil {
+	for position := 0; position < len(forwarded); admission.Release() {
+		if err := admission.Acquire(); err != nil {
+			return nil, nil, err
+		}
+		if position, err = decodeChunk(forwarded, position, write.Validate); err != nil {
 			return nil, nil, refuseMalformedWrite(admitted[position].index, forwarded[position], err)
 		}
 	}
@@ -111,14 +108,17 @@ func (i *intake) release(admitted []*pendingWrite) {
 }
 
 // admitWrites returns the result keys of all encoded writes, and the writes to forward with their headers.
-// Anyone can make a key and a valid signature, so writes whose key their account lacks under root must not be
+// Anyone can make a key and a valid signature, so writes whose key their account lacks under the root must not be
 // able to fill the log or the signature queue. A few are forwarded all the same: their clients get a proven
-// rejection, or success if the key is newer than root.
-func (i *intake) admitWrites(root *Root, encoded [][]byte) (keys []write.ResultKey, admitted []*pendingWrite, headers []*write.Signed, err error) {
+// rejection, or success if the key is newer than the root.
+func (i *intake) admitWrites(getRoot func() *Root, encoded [][]byte, admission Admission) (keys []write.ResultKey, admitted []*pendingWrite, headers []*write.Signed, err error) {
 	keys = make([]write.ResultKey, len(encoded))
 	var chunk []*write.Signed
 	for start, end := 0, 0; start < len(encoded); start, chunk = end, chunk[:0] {
-		end, err = i.decodeChunk(encoded, start, func(data []byte) error {
+		if err := admission.Acquire(); err != nil {
+			return nil, nil, nil, err
+		}
+		end, err = decodeChunk(encoded, start, func(data []byte) error {
 			header, parseErr := write.ParseHeader(data)
 			chunk = append(chunk, header)
 			return parseErr
@@ -126,7 +126,7 @@ func (i *intake) admitWrites(root *Root, encoded [][]byte) (keys []write.ResultK
 		if err != nil {
 			return nil, nil, nil, refuseMalformedWrite(end, encoded[end], err)
 		}
-		kinds, err := i.classifyKeys(root, chunk)
+		kinds, err := classifyKeys(getRoot(), chunk)
 		if err != nil {
 			return nil, nil, nil, err
 		}
@@ -138,15 +138,14 @@ func (i *intake) admitWrites(root *Root, encoded [][]byte) (keys []write.ResultK
 				headers = append(headers, header)
 			}
 		}
+		admission.Release()
 	}
 	return keys, admitted, headers, nil
 }
 
-// decodeChunk waits for its turn, and calls decode for about decodingChunkBytes of encoded[start:]. It returns
+// decodeChunk calls decode for about decodingChunkBytes of encoded[start:]. It returns
 // the index of the first write that it has not decoded, or for which decode has failed.
-func (i *intake) decodeChunk(encoded [][]byte, start int, decode func([]byte) error) (end int, err error) {
-	i.decoders <- struct{}{}
-	defer func() { <-i.decoders }()
+func decodeChunk(encoded [][]byte, start int, decode func([]byte) error) (end int, err error) {
 	byteCount := 0
 	for end = start; end < len(encoded) && byteCount < decodingChunkBytes; end++ {
 		if err := decode(encoded[end]); err != nil {
@@ -165,9 +164,11 @@ func refuseMalformedWrite(index int, data []byte, cause error) error {
 	return api.Refusef(api.BadRequest, "write %d: %v", index, cause)
 }
 
-// classifyKeys returns the kind of each header's key under root. It reads the accounts in one batch, which may wait for
-// the disk and so does not count as decoding.
-func (i *intake) classifyKeys(root *Root, headers []*write.Signed) ([]keyKind, error) {
+// classifyKeys returns the kind of each header's key under root, which is nil if the replica no longer serves.
+func classifyKeys(root *Root, headers []*write.Signed) ([]keyKind, error) {
+	if root == nil {
+		return nil, api.Refusef(api.Unavailable, "the replica has stopped serving")
+	}
 	accountKeys, kinds := make([][]byte, len(headers)), make([]keyKind, len(headers))
 	var buffer []byte
 	for index, header := range headers {
@@ -175,8 +176,6 @@ func (i *intake) classifyKeys(root *Root, headers []*write.Signed) ([]keyKind, e
 		buffer = write.AppendAccountKey(buffer, header.Account)
 		accountKeys[index] = buffer[start:]
 	}
-	i.accountReaders <- struct{}{}
-	defer func() { <-i.accountReaders }()
 	return kinds, root.Snapshot.VisitValues(schema.AccountsName, accountKeys, func(index int, value trie.Value) {
 		kinds[index] = classifyKey(root.Schema, value.GetPart(schema.BodyPart).Data, &headers[index].PublicKey)
 	})

@@ -28,7 +28,7 @@ func BenchmarkIntake(b *testing.B) {
 		run  func(request [][]byte) error
 	}{
 		{"admit", func(request [][]byte) error {
-			_, _, _, err := i.admitWrites(root, request)
+			_, _, _, err := i.admitWrites(func() *Root { return root }, request, &countingAdmission{maxStepCount: len(request)})
 			return err
 		}},
 		{"validate", func(request [][]byte) (err error) {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"runtime"
 	"slices"
@@ -53,7 +54,7 @@ func TestIntakeRequiresLayoutsOfDocumentsAndConditionsOfMembershipChanges(t *tes
 		if err != nil {
 			t.Fatal(err)
 		}
-		_, _, err = startIntake(t).hold(newAccountsRoot(t, ann), [][]byte{signed.Bytes})
+		_, _, err = holdWrites(startIntake(t), newAccountsRoot(t, ann), [][]byte{signed.Bytes})
 		refusal, isRefused := errors.AsType[*api.Refusal](err)
 		if isRefused != test.isRefused || err != nil && refusal.Code != api.UpgradeRequired {
 			t.Errorf("%s: error is %v, expected upgrade_required: %t", name, err, test.isRefused)
@@ -92,6 +93,44 @@ func startIntake(t *testing.T) *intake {
 	return i
 }
 
+// countingAdmission admits maxStepCount steps.
+type countingAdmission struct {
+	stepCount, maxStepCount int
+	isHeld                  bool
+}
+
+func (a *countingAdmission) Acquire() error {
+	if a.isHeld {
+		return nil
+	}
+	if a.stepCount == a.maxStepCount {
+		return refuseAsOverloaded()
+	}
+	a.stepCount, a.isHeld = a.stepCount+1, true
+	return nil
+}
+
+func (a *countingAdmission) Release() { a.isHeld = false }
+
+func holdWrites(i *intake, root *Root, encoded [][]byte) ([]write.ResultKey, []*pendingWrite, error) {
+	return i.hold(func() *Root { return root }, encoded, &countingAdmission{maxStepCount: math.MaxInt})
+}
+
+func TestEachChunkOfWritesWithUnknownKeysNeedsAdmission(t *testing.T) {
+	const chunkCount = 5
+	data, root := signWrite(t, manifest.GenerateKey("new")).Bytes, newAccountsRoot(t, manifest.GenerateKey("ann"))
+	encoded := slices.Repeat([][]byte{data}, chunkCount*(decodingChunkBytes/len(data)+1))
+	i := startIntake(t)
+	i.unauthorized = rate.NewLimiter(0, 0)
+	for maxStepCount := range chunkCount + 1 {
+		admission := &countingAdmission{maxStepCount: maxStepCount}
+		_, _, err := i.hold(func() *Root { return root }, encoded, admission)
+		if (err == nil) != (maxStepCount == chunkCount) || admission.isHeld {
+			t.Errorf("%d chunks with admission for %d: the error is %v and isHeld is %t", chunkCount, maxStepCount, err, admission.isHeld)
+		}
+	}
+}
+
 func requireRefusalCode(t *testing.T, err error, expected api.Code) {
 	t.Helper()
 	if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != expected {
@@ -102,7 +141,7 @@ func requireRefusalCode(t *testing.T, err error, expected api.Code) {
 func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
 	i, root := startIntake(t), newAccountsRoot(t, manifest.GenerateKey("ann"))
 	own, foreign := signWrite(t, manifest.GenerateKey("ann")).Bytes, signWrite(t, manifest.GenerateKey("bob")).Bytes
-	_, held, err := i.hold(root, [][]byte{own})
+	_, held, err := holdWrites(i, root, [][]byte{own})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -119,7 +158,7 @@ func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
 		t.Errorf("verified writes are %v, expected the held one without a second check", writes)
 	}
 	i.release(held)
-	_, _, err = i.hold(root, [][]byte{own, otherSignature})
+	_, _, err = holdWrites(i, root, [][]byte{own, otherSignature})
 	if requireRefusalCode(t, err, api.BadRequest); len(i.verified) != 0 || !strings.Contains(err.Error(), "write 1:") {
 		t.Errorf("a bad signature gave error %v and left %d verified writes, expected index 1 and none", err, len(i.verified))
 	}
@@ -133,7 +172,7 @@ func TestOnlyUnauthorizedWritesAreRateLimited(t *testing.T) {
 	for _, key := range []*manifest.Key{ann, manifest.GenerateKey("new"), manifest.GenerateKey("new"), manifest.GenerateKey("ann"), suspended, ann} {
 		encoded = append(encoded, signWrite(t, key).Bytes)
 	}
-	keys, admitted, err := i.hold(newAccountsRoot(t, ann, suspended), encoded)
+	keys, admitted, err := holdWrites(i, newAccountsRoot(t, ann, suspended), encoded)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -158,7 +197,7 @@ func TestSignedWriteWithMalformedOperationsIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 	copy(header.GetSignature(), ed25519.Sign(ann.PrivateKey, header.AppendMessage(nil, make([]byte, 32))))
-	_, _, err = startIntake(t).hold(newAccountsRoot(t, ann), [][]byte{signWrite(t, ann).Bytes, data})
+	_, _, err = holdWrites(startIntake(t), newAccountsRoot(t, ann), [][]byte{signWrite(t, ann).Bytes, data})
 	if requireRefusalCode(t, err, api.BadRequest); !strings.Contains(err.Error(), "write 1: write: malformed") {
 		t.Errorf("the error is %v, expected it to name the malformed write 1", err)
 	}
@@ -186,7 +225,7 @@ func TestIntakeMemoryFollowsTheSizeOfARequest(t *testing.T) {
 		i := startIntake(t)
 		runtime.GC()
 		runtime.ReadMemStats(&before)
-		_, admitted, err := i.hold(root, encoded)
+		_, admitted, err := holdWrites(i, root, encoded)
 		runtime.GC()
 		runtime.ReadMemStats(&after)
 		i.release(admitted)
@@ -203,7 +242,7 @@ func TestIntakeMemoryFollowsTheSizeOfARequest(t *testing.T) {
 func TestOnlyTheRecoveryKeyIsForwardedAsOne(t *testing.T) {
 	ann, rex := manifest.GenerateKey("ann"), manifest.GenerateKey("rex")
 	encoded := [][]byte{signWrite(t, ann).Bytes, signWrite(t, manifest.GenerateKey("rex")).Bytes, signWrite(t, rex).Bytes}
-	_, admitted, err := startIntake(t).hold(newAccountsRoot(t, ann, rex), encoded)
+	_, admitted, err := holdWrites(startIntake(t), newAccountsRoot(t, ann, rex), encoded)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -215,7 +254,7 @@ func TestOnlyTheRecoveryKeyIsForwardedAsOne(t *testing.T) {
 func TestRecoveryKeyOfASuspendedAccountIsRateLimited(t *testing.T) {
 	key, i := manifest.GenerateKey("sue-rex"), startIntake(t)
 	i.unauthorized = rate.NewLimiter(0, 1)
-	_, admitted, err := i.hold(newAccountsRoot(t, key), slices.Repeat([][]byte{signWrite(t, key).Bytes}, 3))
+	_, admitted, err := holdWrites(i, newAccountsRoot(t, key), slices.Repeat([][]byte{signWrite(t, key).Bytes}, 3))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -241,7 +280,7 @@ func TestEachWriteOfARequestIsCheckedAgainstItsOwnAccount(t *testing.T) {
 		}
 		encoded, expected = append(encoded, signWrite(t, key).Bytes), append(expected, kind)
 	}
-	_, admitted, err := startIntake(t).hold(newAccountsRoot(t, stored...), encoded)
+	_, admitted, err := holdWrites(startIntake(t), newAccountsRoot(t, stored...), encoded)
 	if err != nil || len(admitted) != len(encoded) {
 		t.Fatalf("admitted %d writes with error %v, expected %d", len(admitted), err, len(encoded))
 	}

@@ -41,7 +41,8 @@ type nonceBatch struct {
 }
 
 // ProveNonce returns a certified header that commits to nonce, with the proof of that.
-func (r *Replica) ProveNonce(nonce [32]byte) (*api.NonceResponse, error) {
+func (r *Replica) ProveNonce(nonce [32]byte, admission Admission) (*api.NonceResponse, error) {
+	admission.Release()
 	r.nonces.mutex.Lock()
 	batch, isFirst := r.nonces.open, r.nonces.open == nil
 	if isFirst {
@@ -61,6 +62,9 @@ func (r *Replica) ProveNonce(nonce [32]byte) (*api.NonceResponse, error) {
 		close(batch.done)
 	}
 	<-batch.done
+	if err := admission.Acquire(); err != nil {
+		return nil, err
+	}
 	if batch.err != nil {
 		return nil, batch.err
 	}

@@ -45,8 +45,8 @@ func (s *shedWrites) remove(keys []write.ResultKey) bool {
 }
 
 // WaitForResults is the wait of SubmitWrites, for writes that any replica has received or will receive.
-func (r *Replica) WaitForResults(keys []write.ResultKey) (*Root, error) {
-	wait := &resultWait{pending: keys, shed: &r.shed}
+func (r *Replica) WaitForResults(keys []write.ResultKey, admission Admission) (*Root, error) {
+	wait := &resultWait{pending: keys, shed: &r.shed, admission: admission}
 	root, err := r.forwardUntilFinished(wait, submitTimeout, time.Time{}, func() {})
 	if err == nil && wait.shedCount > 0 && wait.shedCount == len(keys) {
 		err = refuseAsOverloaded()
@@ -60,9 +60,13 @@ type resultWait struct {
 	pending   []write.ResultKey
 	shed      *shedWrites
 	shedCount int
+	admission Admission
 }
 
 func (w *resultWait) isFinished(current *windowState) (bool, error) {
+	if err := w.admission.Acquire(); err != nil {
+		return false, err
+	}
 	for ; len(w.pending) > 0; w.pending = w.pending[1:] {
 		isDecided, err := current.getNewest().isDecided(&w.pending[0])
 		switch {
@@ -72,6 +76,7 @@ func (w *resultWait) isFinished(current *windowState) (bool, error) {
 		case w.shed.remove(w.pending[:1]):
 			w.shedCount++
 		default:
+			w.admission.Release()
 			return false, nil
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
@@ -20,4 +22,16 @@ func TestShedWritesAreBoundedAndReportedOnce(t *testing.T) {
 	if recent := keys[shedGenerationLength:][:1]; !shed.remove(recent) || shed.remove(recent) {
 		t.Error("a key of the previous generation was not reported exactly once")
 	}
+}
+
+func TestResultWaitHoldsItsAdmissionOnlyForLookups(t *testing.T) {
+	root := newAccountsRoot(t, manifest.GenerateKey("ann"))
+	current, admission := &windowState{roots: []*Root{root}}, &countingAdmission{maxStepCount: 1}
+	key := signWrite(t, manifest.GenerateKey("ann")).GetResultKey()
+	wait := &resultWait{pending: []write.ResultKey{key}, shed: &shedWrites{}, admission: admission}
+	if isFinished, err := wait.isFinished(current); isFinished || err != nil || admission.stepCount != 1 || admission.isHeld {
+		t.Fatalf("isFinished is %t with error %v and admission %+v, expected a wait after one released step", isFinished, err, admission)
+	}
+	_, err := wait.isFinished(current)
+	requireRefusalCode(t, err, api.Overloaded)
 }

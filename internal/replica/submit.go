@@ -80,17 +80,16 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 
 // SubmitWrites has the encoded writes, which it retains, put in a block. It returns their result keys
 // and the newest root, once that decides every write that is not refused or api.WriteWaitSeconds have passed.
-// It calls onForward each time that it sends the writes to a leader, which is after all its own checks.
+// It calls onForward each time that it sends the writes to a leader, which is after all its own checks and its last use of admission.
 // The leader proposes none after callDeadline, unless that is zero.
-func (r *Replica) SubmitWrites(encoded [][]byte, callDeadline time.Time, onForward func()) ([]write.ResultKey, *Root, error) {
-	newest := r.GetNewestRoot()
-	if newest == nil {
+func (r *Replica) SubmitWrites(encoded [][]byte, callDeadline time.Time, admission Admission, onForward func()) ([]write.ResultKey, *Root, error) {
+	if r.GetNewestRoot() == nil {
 		return nil, nil, r.refuseAsUnavailable()
 	}
 	if !r.gate.MayAdmit(time.Now(), encoded) {
 		return nil, nil, refuseAsOverloaded()
 	}
-	keys, admitted, err := r.intake.hold(newest, encoded)
+	keys, admitted, err := r.intake.hold(r.GetNewestRoot, encoded, admission)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -11,7 +11,8 @@ func (s *server) handleEndpoints(r *request) error {
 	if err := decoded.Decode(r.body); err != nil {
 		return refuseMalformed(err)
 	}
-	root, err := s.replica.SelectRoot(&decoded.Root, r.client)
+	r.read.Root = decoded.Root
+	root, err := s.selectRoot(r)
 	if err != nil {
 		return err
 	}

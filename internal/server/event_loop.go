@@ -2,6 +2,7 @@ package server
 
 import (
 	"runtime"
+	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
 
@@ -9,9 +10,12 @@ import (
 )
 
 const (
-	// batchLength reads execute between two turns of the new requests and of the process's other work.
-	// Half of it is the length of the queue, for each worker, above which another worker starts.
-	batchLength = 16
+	// A worker starts batchLength tasks, within batchDuration, between two turns of the new requests and of the process's other
+	// work. Half of batchLength is the length of the queue, for each worker, above which another worker starts.
+	batchLength   = 16
+	batchDuration = 2 * time.Millisecond
+	// maxRunnablePerProcessor limits the goroutines that admitted tasks can put ahead of a step of consensus or execution.
+	maxRunnablePerProcessor = 4
 	// Above yieldLag of execution, the reads yield more often.
 	yieldLag = 250 * time.Millisecond
 	// Above busyLag, the replica declines the requests that allow it. A slow voter that the quorum needs reaches
@@ -22,33 +26,35 @@ const (
 	maxExcessLag, halvingLag = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
-// eventLoop receives requests and executes reads, on as few goroutines as the load needs: waking a thread
-// costs about as much as sending a feed. See journal/event-loop.md.
+// eventLoop receives requests, and admits all work that clients cause. It executes reads itself, on as few goroutines as the load
+// needs: waking a thread costs about as much as sending a feed. See journal/event-loop.md and journal/admission.md.
 //
 // Invariants:
 //   - A worker never waits for a client, the disk, a root or memory. Before a request does, it calls
 //     connection.leaveLoop: its goroutine stays with the request, and a new one continues as the worker.
 //   - Until the poller is closed, a worker is running or one is asleep in the poller.
-//   - Requests are received before queued reads execute, so a backlog of reads delays no other request.
+//   - Requests are received before queued tasks start, so the backlog is in the queue, which orders it.
+//   - Only a worker admits a task, and it yields after each batch. So consensus and execution go first.
 type eventLoop struct {
 	poller  *poller
 	handler loopHandler
-	// maxActiveCount limits the reads that execute at once, most of them waiting for the disk.
+	// maxActiveCount limits the memory of the active tasks, most of which wait for the disk.
 	maxActiveCount int
 
-	mutex        sync.Mutex
-	queue        readQueue
-	activeCount  int
-	runningCount int
-	hasSleeper   bool
+	mutex sync.Mutex
+	queue admissionQueue
+	// countRunnable returns the number of goroutines that wait for a processor.
+	countRunnable func() int
+	runningCount  int
+	hasSleeper    bool
 }
 
 // loopHandler is what an eventLoop calls. The connection's worker is set in both of the first two methods.
 type loopHandler interface {
 	// serveConnection takes over a connection that was idle and may have input, or a stream that has started.
 	serveConnection(*connection)
-	// answerRead takes over a queued read. Unless that has timed out, it calls eventLoop.finishRead.
-	answerRead(r *request, hasTimedOut bool)
+	// answerRequest takes over a queued request. Unless that has timed out, it starts and releases its task.
+	answerRequest(r *request, hasTimedOut bool)
 	getExecutionLag() time.Duration
 	getExcessLag() time.Duration
 }
@@ -57,42 +63,49 @@ type loopHandler interface {
 type worker struct {
 	loop *eventLoop
 	// ready[next:] holds the connections that the worker owns and has not served yet.
-	ready      []*connection
-	next       int
-	readCount  int
+	ready []*connection
+	next  int
+	// taskCount tasks have left the queue since batchStart.
+	taskCount  int
+	batchStart time.Time
 	isDetached bool
 }
 
 func newEventLoop(polled *poller, handler loopHandler, maxActiveCount int) *eventLoop {
-	return &eventLoop{poller: polled, handler: handler, maxActiveCount: maxActiveCount, queue: readQueue{processorCount: runtime.GOMAXPROCS(0)}}
+	samples := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	return &eventLoop{
+		poller: polled, handler: handler, maxActiveCount: maxActiveCount, queue: admissionQueue{processorCount: min(runtime.GOMAXPROCS(0), runtime.NumCPU())},
+		countRunnable: func() int {
+			runtimemetrics.Read(samples)
+			return int(samples[0].Value.Uint64())
+		},
+	}
 }
 
 func (l *eventLoop) getQueueLength() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.queue.getLength()
+	return l.queue.length
 }
 
-// enqueue takes over r and its connection.
-func (l *eventLoop) enqueue(r *request) {
-	r.connection.worker = nil
+// enqueue takes over t, and its request if it has one.
+func (l *eventLoop) enqueue(t *task) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.queue.push(r); l.runningCount == 0 {
+	if l.queue.push(t); l.runningCount == 0 {
 		l.startWorkerLocked()
 	}
 }
 
-// finishRead ends the execution of a read.
-func (l *eventLoop) finishRead() {
+func (l *eventLoop) finishTask(t *task, duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.activeCount--; l.runningCount == 0 && l.queue.getLength() > 0 {
+	if l.queue.finish(t, duration); l.runningCount == 0 && l.queue.length > 0 {
 		l.startWorkerLocked()
 	}
 }
 
-// wake starts the loop, or makes it look for reads that have timed out while all active ones wait for the disk.
+// wake starts the loop, or makes it look for tasks that have timed out while all active ones wait for the disk.
 func (l *eventLoop) wake() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -103,7 +116,7 @@ func (l *eventLoop) wake() {
 
 func (l *eventLoop) startWorkerLocked() {
 	l.runningCount++
-	go (&worker{loop: l}).run()
+	go (&worker{loop: l, batchStart: time.Now()}).run()
 }
 
 // detach makes a new goroutine continue the loop in place of the caller's.
@@ -123,45 +136,85 @@ func (w *worker) run() {
 			l.handler.serveConnection(c)
 			continue
 		}
+		now := time.Now()
 		// Execution is a chain of short steps, each of which can wait for a batch. Yielding more often refuses
 		// nothing and leaves no processor idle, so it starts before busyLag.
-		if w.readCount == batchLength || w.readCount >= batchLength/8 && l.handler.getExecutionLag() > yieldLag {
-			l.poller.yield()
-			w.poll(false)
+		if w.taskCount == batchLength || w.taskCount > 0 && now.Sub(w.batchStart) >= batchDuration ||
+			w.taskCount >= batchLength/8 && l.handler.getExecutionLag() > yieldLag {
+			w.yield()
 			continue
 		}
-		r, hasTimedOut, isSleeper := l.takeRead()
-		switch {
-		case r != nil:
-			w.readCount, r.connection.worker = w.readCount+1, w
-			l.handler.answerRead(r, hasTimedOut)
-		case !isSleeper || !w.sleep():
+		t, action := l.takeTask(now)
+		switch action {
+		case startAction, refuseAction:
+			w.taskCount++
+			w.runTask(t, action == refuseAction)
+		case yieldAction:
+			w.yield()
+		case sleepAction:
+			if !w.sleep() {
+				return
+			}
+		case exitAction:
 			return
 		}
 	}
 }
 
-// takeRead returns the next read. If there is none, the worker is no longer running, and isSleeper tells
-// whether it has to sleep in the poller or ends.
-func (l *eventLoop) takeRead() (r *request, hasTimedOut, isSleeper bool) {
+func (w *worker) runTask(t *task, hasTimedOut bool) {
+	switch {
+	case t.request != nil:
+		t.request.connection.worker = w
+		w.loop.handler.answerRequest(t.request, hasTimedOut)
+	case hasTimedOut:
+		t.outcome <- errQueueTimeout
+	default:
+		t.outcome <- nil
+	}
+}
+
+// workerAction is the next step of a worker. After sleepAction and exitAction, it no longer counts as running.
+type workerAction int
+
+const (
+	startAction workerAction = iota
+	refuseAction
+	yieldAction
+	sleepAction
+	exitAction
+)
+
+// takeTask returns a task with startAction and refuseAction.
+func (l *eventLoop) takeTask(now time.Time) (*task, workerAction) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.queue.getLength() > 0 {
+	if q := &l.queue; q.length > 0 {
 		activeLimit := max(2, l.maxActiveCount>>max(0, (l.handler.getExcessLag()-maxExcessLag)/halvingLag))
-		if r, hasTimedOut = l.queue.pop(time.Now(), l.activeCount < activeLimit); r != nil {
-			if !hasTimedOut {
-				l.activeCount++
-			}
-			if l.queue.getLength() > l.runningCount*batchLength/2 && l.runningCount < min(l.queue.processorCount, activeLimit) {
-				l.startWorkerLocked()
-			}
-			return r, hasTimedOut, false
+		// Tasks that have left their workers are not bounded by the batches.
+		isCongested := q.activeCount >= q.processorCount && l.countRunnable() >= maxRunnablePerProcessor*q.processorCount
+		t, hasTimedOut := q.pop(now, q.activeCount < activeLimit && !isCongested)
+		if t != nil && q.length > l.runningCount*batchLength/2 && l.runningCount < min(q.processorCount, activeLimit) {
+			l.startWorkerLocked()
+		}
+		switch {
+		case hasTimedOut:
+			return t, refuseAction
+		case t != nil:
+			return t, startAction
+		case isCongested:
+			return nil, yieldAction
 		}
 	}
-	l.runningCount--
-	isSleeper = l.runningCount == 0 && !l.hasSleeper
-	l.hasSleeper = l.hasSleeper || isSleeper
-	return nil, false, isSleeper
+	if l.runningCount--; l.runningCount > 0 || l.hasSleeper {
+		return nil, exitAction
+	}
+	l.hasSleeper = true
+	return nil, sleepAction
+}
+
+func (w *worker) yield() {
+	w.loop.poller.yield()
+	w.poll(false)
 }
 
 // sleep waits for connections, and reports false once the poller is closed.
@@ -177,6 +230,6 @@ func (w *worker) sleep() bool {
 
 func (w *worker) poll(mayBlock bool) (isOpen bool) {
 	w.ready, isOpen = w.loop.poller.appendReady(w.ready[:0], mayBlock)
-	w.next, w.readCount = 0, 0
+	w.next, w.taskCount, w.batchStart = 0, 0, time.Now()
 	return isOpen
 }

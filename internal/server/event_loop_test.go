@@ -21,11 +21,35 @@ func (h *diskHandler) getExecutionLag() time.Duration { return 2*busyLag + h.get
 
 func (h *diskHandler) getExcessLag() time.Duration { return time.Duration(h.lag.Load()) }
 
-func (h *diskHandler) answerRead(r *request, hasTimedOut bool) {
+func (h *diskHandler) answerRequest(r *request, hasTimedOut bool) {
 	if h.outcomes <- !hasTimedOut; !hasTimedOut {
+		r.task.start()
 		r.connection.leaveLoop()
 		<-h.diskResults
-		h.loop.finishRead()
+		r.task.Release()
+	}
+}
+
+func (h *diskHandler) enqueueRead(class *taskClass, age time.Duration) {
+	r := &request{connection: &connection{}}
+	r.task = task{loop: h.loop, class: class, request: r, enqueueTime: time.Now().Add(-age)}
+	h.loop.enqueue(&r.task)
+}
+
+func TestNoFurtherTaskStartsWhileGoroutinesWaitForProcessors(t *testing.T) {
+	l := newEventLoop(nil, &diskHandler{}, 100)
+	l.queue.processorCount, l.runningCount = 2, 2
+	class, runnableCount := l.queue.addClass(), 2*maxRunnablePerProcessor
+	l.countRunnable = func() int { return runnableCount }
+	for range 4 {
+		l.queue.push(&task{class: class})
+	}
+	for index, expected := range []workerAction{startAction, startAction, yieldAction, startAction} {
+		if _, action := l.takeTask(time.Time{}); action != expected {
+			t.Fatalf("action %d with %d runnable goroutines is %d, expected %d", index, runnableCount, action, expected)
+		} else if action == yieldAction {
+			runnableCount--
+		}
 	}
 }
 
@@ -39,9 +63,11 @@ func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
 		defer close(h.diskResults)
 		h.lag.Store(int64(lag))
 		h.loop = newEventLoop(polled, h, maxActiveCount)
+		h.loop.countRunnable = func() int { return 0 }
+		class := h.loop.queue.addClass()
 		requireOutcome := func(age time.Duration, expected bool) {
 			t.Helper()
-			h.loop.enqueue(&request{connection: &connection{}, enqueueTime: time.Now().Add(-age)})
+			h.enqueueRead(class, age)
 			if actual := <-h.outcomes; actual != expected {
 				t.Fatalf("with a lag of %s, a read of age %s executes: %v, expected %v", lag, age, actual, expected)
 			}
@@ -52,7 +78,7 @@ func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
 			requireOutcome(futureAge, true)
 		}
 		requireOutcome(maxQueueTimeout, false)
-		h.loop.enqueue(&request{connection: &connection{}, enqueueTime: time.Now().Add(-futureAge)})
+		h.enqueueRead(class, futureAge)
 		select {
 		case <-h.outcomes:
 			t.Fatalf("with a lag of %s, more than %d reads execute", lag, expectedActiveCount)

@@ -37,6 +37,10 @@ func requireNoError(t testing.TB, err error) {
 
 // startReplica runs a one-replica cluster with generated data in this process.
 func startReplica(t testing.TB, settings config.Settings) (address string, dataSchema *schema.Schema) {
+	return startReplicaWith(t, settings, Run)
+}
+
+func startReplicaWith(t testing.TB, settings config.Settings, run func(context.Context, Options) error) (address string, dataSchema *schema.Schema) {
 	dataset, err := workload.NewDataset(workload.Default(), 0.01)
 	requireNoError(t, err)
 	directory := t.TempDir()
@@ -53,7 +57,7 @@ func startReplica(t testing.TB, settings config.Settings) (address string, dataS
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() {
-		if err := Run(t.Context(), Options{Directory: directory, Logger: slog.New(slog.DiscardHandler)}); err != nil {
+		if err := run(t.Context(), Options{Directory: directory, Logger: slog.New(slog.DiscardHandler)}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -1,9 +1,6 @@
 package server
 
 import (
-	"errors"
-	"time"
-
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica"
@@ -13,7 +10,7 @@ func (s *server) handleQuery(r *request) error {
 	if err := r.read.Decode(r.body); err != nil {
 		return refuseMalformed(err)
 	}
-	return s.admitRead(r)
+	return s.answerRead(r)
 }
 
 func (s *server) handleResults(r *request) error {
@@ -31,7 +28,7 @@ func (s *server) handleResults(r *request) error {
 	if decoded.Waits {
 		return s.waitForReceipt(r)
 	}
-	return s.admitRead(r)
+	return s.answerRead(r)
 }
 
 // handleChanges needs no check of the cost, because the limits of a page are those of a small read.
@@ -41,7 +38,7 @@ func (s *server) handleChanges(r *request) error {
 		return refuseMalformed(err)
 	}
 	r.read.Root, r.read.SchemaHash, r.read.changes = decoded.Root, decoded.SchemaHash, &decoded.Request
-	return s.admitRead(r)
+	return s.answerRead(r)
 }
 
 // handlePositions needs no check of the cost, because write.MaxPositionCount is that of a small read.
@@ -51,17 +48,17 @@ func (s *server) handlePositions(r *request) error {
 		return refuseMalformed(err)
 	}
 	r.read.Root, r.read.SchemaHash, r.read.positionsAccount = decoded.Root, decoded.SchemaHash, decoded.Account
-	return s.admitRead(r)
+	return s.answerRead(r)
 }
 
-// handleHeaders admits the request as a read, so that an overload sheds it too. api.MaxHeaderCount is that of a small read.
+// handleHeaders needs no check of the cost, because api.MaxHeaderCount is that of a small read.
 func (s *server) handleHeaders(r *request) error {
 	var decoded api.HeadersRequest
 	if err := decoded.Decode(r.body); err != nil {
 		return refuseMalformed(err)
 	}
 	r.read.Root.MinHeight, r.read.headers = decoded.Height, &decoded
-	return s.admitRead(r)
+	return s.answerRead(r)
 }
 
 func (s *server) answerHeaders(r *request) error {
@@ -72,9 +69,8 @@ func (s *server) answerHeaders(r *request) error {
 	return err
 }
 
-// admitRead returns errQueued once the replica has a root for the read. So a read that waits for a
-// root is neither queued nor counted as executing.
-func (s *server) admitRead(r *request) error {
+// answerRead sets the response to r.read, or returns errQueued for a wait.
+func (s *server) answerRead(r *request) error {
 	if err := s.replica.CheckReadLimit(); err != nil {
 		return err
 	}
@@ -87,42 +83,10 @@ func (s *server) admitRead(r *request) error {
 	if err != nil {
 		return err
 	}
-	if r.read.Root.Lease {
-		r.read.Root.Height = root.Header.Height // Later selections must find this lease.
-	}
-	r.enqueueTime = time.Now()
-	s.loop.enqueue(r)
-	return errQueued
-}
-
-func (s *server) selectRoot(r *request) (*replica.Root, error) {
-	if root := s.replica.FindRoot(&r.read.Root); root != nil {
-		return root, nil
-	}
-	r.connection.leaveLoop()
-	return s.replica.SelectRoot(&r.read.Root, r.client)
-}
-
-// answerRead implements loopHandler.
-func (s *server) answerRead(r *request, hasTimedOut bool) {
-	var err error = errQueueTimeout
-	if !hasTimedOut {
-		err = s.executeRead(r)
-	}
-	if !errors.Is(err, errQueued) {
-		s.finishRequest(r, err)
-	}
-}
-
-func (s *server) executeRead(r *request) error {
-	root, err := s.selectRoot(r)
-	if err == nil && r.read.headers != nil {
+	if r.read.headers != nil {
 		err = s.answerHeaders(r)
-	} else if err == nil {
-		err = s.proveSmall(r, root)
-	}
-	if s.loop.finishRead(); errors.Is(err, errLargeRead) {
-		err = s.proveLarge(r)
+	} else {
+		err = s.proveRead(r, root)
 	}
 	if err != nil {
 		return err
@@ -134,12 +98,34 @@ func (s *server) executeRead(r *request) error {
 	return nil
 }
 
+// selectRoot releases the task of r while it waits. The request then queues as a new one, because all its work remains.
+func (s *server) selectRoot(r *request) (*replica.Root, error) {
+	selector := &r.read.Root
+	if root := s.replica.FindRoot(selector); root != nil {
+		return root, nil
+	}
+	r.connection.leaveLoop()
+	r.task.Release()
+	root, err := s.replica.SelectRoot(selector, r.client)
+	if err != nil {
+		return nil, err
+	}
+	if selector.Lease {
+		selector.Height = root.Header.Height // Later selections must find this lease.
+	}
+	r.task.isContinuation = false
+	if err := r.task.Acquire(); err != nil {
+		return nil, err
+	}
+	return s.replica.SelectRoot(selector, r.client) // The first root may have left the window since.
+}
+
 func (s *server) handleNonce(r *request) error {
 	var decoded api.NonceRequest
 	if err := decoded.Decode(r.body); err != nil {
 		return refuseMalformed(err)
 	}
-	response, err := s.replica.ProveNonce(decoded.Nonce)
+	response, err := s.replica.ProveNonce(decoded.Nonce, &r.task)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"math"
 	"net"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -55,13 +57,32 @@ type limitedListener struct {
 	isClosed atomic.Bool
 }
 
-// Accept also waits while no file descriptor is free.
+// Accept implements net.Listener.
 func (l *limitedListener) Accept() (net.Conn, error) {
+	l.waitUntilBelowLimit()
+	return l.Listener.Accept()
+}
+
+// retryingListener keeps a client from ending the replica. The kernel fails accept for a lack of descriptors or memory, and with
+// the network errors of the new connection, all of which pass.
+type retryingListener struct {
+	net.Listener
+	logger   *slog.Logger
+	warnings rate.Sometimes
+}
+
+func newRetryingListener(listener net.Listener, logger *slog.Logger) net.Listener {
+	return &retryingListener{Listener: listener, logger: logger, warnings: rate.Sometimes{Interval: time.Minute}}
+}
+
+// Accept returns only net.ErrClosed.
+func (l *retryingListener) Accept() (net.Conn, error) {
 	for ; ; time.Sleep(acceptPause) {
-		l.waitUntilBelowLimit()
-		if connection, err := l.Listener.Accept(); !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) {
+		connection, err := l.Listener.Accept()
+		if err == nil || errors.Is(err, net.ErrClosed) {
 			return connection, err
 		}
+		l.warnings.Do(func() { l.logger.Warn("cannot accept a connection", "error", err) })
 	}
 }
 

@@ -81,6 +81,14 @@ func acquireExchange(pool *sync.Pool) *exchange {
 
 func (e *exchange) release() { e.pool.Put(e) }
 
+// proveRead sets the body of the response.
+func (s *server) proveRead(r *request, root *replica.Root) error {
+	if err := s.proveSmall(r, root); !errors.Is(err, errLargeRead) {
+		return err
+	}
+	return s.proveLarge(r)
+}
+
 // proveSmall sets the body of the response, or returns errLargeRead.
 func (s *server) proveSmall(r *request, root *replica.Root) (err error) {
 	if !r.read.isResults && len(r.body) > smallBodyBytes {
@@ -117,8 +125,13 @@ func (s *server) proveLarge(r *request) error {
 func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Time) (err error) {
 	c, response := r.connection, &r.response
 	response.releaseBody()
+	r.task.Release()
 	flow := flowKey{client: clientaddress.GetPrefix(r.client.Address), costClass: bits.Len(uint(r.read.cost))}
 	if response.reservation, err = s.transfers.reserveBuild(c.ctx, deadline, limitBytes, flow, c.abort); err != nil {
+		return err
+	}
+	r.task.class = s.largeReadClass
+	if err := r.task.Acquire(); err != nil {
 		return err
 	}
 	root, err := s.replica.SelectRoot(&r.read.Root, r.client)

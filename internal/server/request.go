@@ -34,10 +34,11 @@ type request struct {
 	connection *connection
 	reader     *bufio.Reader
 	// arrival is the time of the first byte.
-	arrival, enqueueTime time.Time
-	header               fasthttp.RequestHeader
-	uri                  fasthttp.URI
-	client               replica.Client
+	arrival time.Time
+	task    task
+	header  fasthttp.RequestHeader
+	uri     fasthttp.URI
+	client  replica.Client
 	// route is nil unless the request is a POST to the binary API.
 	route *route
 	// body may alias the reader's buffer if bodyReservation is nil.

@@ -120,6 +120,7 @@ func configureGarbageCollector(ctx context.Context, settings config.Settings) {
 // run keeps the replica running until the open requests, which may wait for a block, have ended.
 func (s *server) run(ctx context.Context, clients clientListener, adminListener net.Listener) error {
 	adminServer := s.newAdminServer()
+	clients.Listener = newRetryingListener(clients.Listener, s.logger)
 	limited := &limitedListener{clientListener: clients, isFull: s.limit.isFull}
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -133,7 +134,7 @@ func (s *server) run(ctx context.Context, clients clientListener, adminListener 
 	group.Go(func() error { return s.acceptConnections(limited) })
 	group.Go(func() error { return s.checkTimeouts(running) })
 	group.Go(func() error {
-		if err := adminServer.Serve(adminListener); !errors.Is(err, http.ErrServerClosed) {
+		if err := adminServer.Serve(newRetryingListener(adminListener, s.logger)); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil

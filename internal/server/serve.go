@@ -11,11 +11,11 @@ import (
 )
 
 // This file holds the stages of a connection. Each function takes over its argument, and passes it on to the
-// next stage, to the queue of reads or to a new goroutine, parks the connection, or closes it.
+// next stage, to the admission queue or to a new goroutine, parks the connection, or closes it.
 
 // openConnection runs on its own goroutine, because a TLS handshake is too slow for the event loop.
 func (s *server) openConnection(c *connection) {
-	if c.tlsConnection != nil && errors.Join(c.socket.SetDeadline(time.Now().Add(readTimeout)), c.tlsConnection.Handshake()) != nil {
+	if c.tlsConnection != nil && s.runHandshake(c) != nil {
 		s.closeConnection(c)
 		return
 	}
@@ -89,19 +89,34 @@ func (s *server) dispatchRequest(r *request, err error) {
 	if err == nil && r.route != nil {
 		err = s.checkDeclinable(r)
 	}
-	switch {
-	case err != nil:
+	if err != nil {
 		s.finishRequest(r, err)
-	case c.worker == nil || r.route != nil && r.route.isRead:
+		return
+	}
+	r.task = task{
+		loop: s.loop, class: s.getTaskClass(r), flowIndex: getFlowIndex(r.client.Address, len(r.body)),
+		request: r, outcome: r.task.outcome, enqueueTime: time.Now(),
+	}
+	c.worker = nil
+	s.loop.enqueue(&r.task)
+}
+
+// answerRequest implements loopHandler.
+func (s *server) answerRequest(r *request, hasTimedOut bool) {
+	switch {
+	case hasTimedOut:
+		s.finishRequest(r, errQueueTimeout)
+	case r.route != nil && r.route.isRead:
 		s.handleRequest(r)
 	default:
 		// Unlike leaveLoop, this keeps the worker on its thread and its stack.
-		c.worker = nil
+		r.connection.worker = nil
 		go s.handleRequest(r)
 	}
 }
 
 func (s *server) handleRequest(r *request) {
+	r.task.start()
 	if r.route == nil {
 		s.handleOther(r)
 		s.finishRequest(r, nil)
@@ -113,6 +128,7 @@ func (s *server) handleRequest(r *request) {
 // finishRequest sends the response, or the refusal for cause unless that is nil.
 func (s *server) finishRequest(r *request, cause error) {
 	c := r.connection
+	r.task.Release()
 	if cause != nil {
 		s.refuse(r, cause)
 	} else if r.route != nil {

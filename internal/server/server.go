@@ -32,9 +32,8 @@ const (
 )
 
 var (
-	errBusy         = &api.Refusal{Code: api.Busy, Message: "execution is behind the log"}
-	errQueueTimeout = &api.Refusal{Code: api.Overloaded, Message: "the read timed out in the queue"}
-	// errQueued means that the event loop has taken over the request.
+	errBusy = &api.Refusal{Code: api.Busy, Message: "execution is behind the log"}
+	// errQueued means that the registry of waiters has taken over the request.
 	errQueued = errors.New("the request is queued")
 )
 
@@ -52,6 +51,8 @@ type server struct {
 	sharedProofs   sharedProofCache
 	credentials    signedrequest.Verifier
 	trustedProxies clientaddress.TrustedProxies
+	// Each route has its own taskClass. otherClass is for the requests that have no route and are not for the status.
+	handshakeClass, largeReadClass, statusClass, otherClass *taskClass
 	// transfers covers large request bodies and large responses, and unsentResponses the part of each
 	// small response that the kernel has not taken.
 	transfers, unsentResponses *budget
@@ -67,6 +68,7 @@ type route struct {
 	handle func(*request) error
 	// isRead means that handle may run on the event loop.
 	isRead  bool
+	class   *taskClass
 	metrics *routeMetrics
 }
 
@@ -77,16 +79,18 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 		// Large reads get at most half of the processors.
 		transfers: newBudget(settings.GetTransferBytes(), max(1, runtime.GOMAXPROCS(0)/2)), unsentResponses: newBudget(settings.GetSmallReadBytes(), 0),
 	}
+	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
+	queue := &s.loop.queue
+	s.handshakeClass, s.largeReadClass, s.statusClass, s.otherClass = queue.addClass(), queue.addClass(), queue.addClass(), queue.addClass()
 	for path, handle := range map[string]func(*request) error{
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.SubmitPath: s.handleSubmit, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
 		api.EndpointsPath: s.handleEndpoints, api.ChangesPath: s.handleChanges, api.WaitPath: s.handleWait, api.PositionsPath: s.handlePositions, api.HeadersPath: s.handleHeaders,
 	} {
-		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath, api.HeadersPath}, path), metrics.newRouteMetrics(path)}
+		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath, api.HeadersPath}, path), queue.addClass(), metrics.newRouteMetrics(path)}
 	}
-	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
 	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
-	metrics.registerGauge("queued_reads", "Reads that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
+	metrics.registerGauge("queued_reads", "Requests that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
 	metrics.registerGauge("connections", "The used part of max_connections.", func() int64 { return int64(s.connections.getCount()) })
 	metrics.registerGauge("waiting_requests", "Requests that wait for a change.", func() int64 { return int64(served.GetWaiters().GetWaiterCount()) })
 	metrics.registerGauge("open_submissions", "Acknowledged uploads whose writes have no result yet.", s.submissionCount.Load)
@@ -101,6 +105,16 @@ func (s *server) getExecutionLag() time.Duration { return s.replica.GetExecution
 
 // getExcessLag implements loopHandler.
 func (s *server) getExcessLag() time.Duration { return s.replica.GetExcessLag() }
+
+func (s *server) getTaskClass(r *request) *taskClass {
+	if r.route != nil {
+		return r.route.class
+	}
+	if path := string(r.uri.Path()); path == api.StatusPath || path == api.MembersPath {
+		return s.statusClass
+	}
+	return s.otherClass
+}
 
 // handleOther answers what is not a POST to the binary API.
 func (s *server) handleOther(r *request) {

@@ -13,7 +13,7 @@ import (
 
 // The states of a socket.
 const (
-	// ownedState means that a goroutine or the queue of reads has the socket.
+	// ownedState means that a goroutine or the admission queue has the socket.
 	ownedState = iota
 	// notifiedState is ownedState with an event that no read has followed yet.
 	notifiedState

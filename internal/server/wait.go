@@ -43,7 +43,7 @@ func (s *server) handleWait(r *request) error {
 		waiter.Reads.AddKeys(changes.Tree, []byte(name))
 	}
 	r.read.waiter = waiter
-	return s.admitRead(r)
+	return s.answerRead(r)
 }
 
 // parkWaiter returns errQueued if the registry has taken over r, whose read has executed.
@@ -51,13 +51,17 @@ func (s *server) parkWaiter(r *request) error {
 	waiter := r.read.waiter
 	r.releaseBody()
 	r.response.releaseBody()
+	r.task.Release()
 	// The next owner may run as soon as the waiter is added.
 	current := r.connection.worker
 	r.read, r.connection.worker = read{}, nil
 	waiter.Finish = func(cause error) {
 		// The metric of latency leaves out the time that the client has asked to wait.
 		r.response.body, r.arrival = []byte{api.Version}, time.Now()
-		go s.finishRequest(r, cause)
+		go func() {
+			_ = r.task.Acquire() // A refusal would cost as much as the response.
+			s.finishRequest(r, cause)
+		}()
 	}
 	if err := s.replica.GetWaiters().Add(time.Now(), waiter, s.limit.maxSocketCount/waiterConnectionDivisor); err != nil {
 		r.connection.worker = current

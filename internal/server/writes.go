@@ -2,11 +2,9 @@ package server
 
 import (
 	"bytes"
-	"errors"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
-	"github.com/proofjoin/proofjoin/internal/replica"
 )
 
 var errTooManySubmissions = api.Refusef(api.Overloaded, "the replica has as many unfinished submissions as max_connections allows")
@@ -17,13 +15,13 @@ func (s *server) handleWrite(r *request) error {
 	if err != nil {
 		return err
 	}
-	keys, root, err := s.replica.SubmitWrites(decoded.Writes, deadline, func() {})
+	keys, root, err := s.replica.SubmitWrites(decoded.Writes, deadline, &r.task, func() {})
 	if r.releaseBody(); err != nil {
 		return err
 	}
 	r.read = read{isResults: true, resultKeys: keys}
-	r.read.Root.KnownHeight = decoded.KnownHeight
-	return s.proveReceipt(r, root)
+	r.read.Root.KnownHeight, r.read.Root.MinHeight = decoded.KnownHeight, root.Header.Height
+	return s.proveReceipt(r)
 }
 
 // handleSubmit returns once the writes are forwarded or refused. The submission outlives the request, and keeps the
@@ -48,7 +46,7 @@ func (s *server) handleSubmit(r *request) error {
 		}
 	}
 	go func() {
-		_, _, err := s.replica.SubmitWrites(decoded.Writes, deadline, func() { sendOutcome(nil) })
+		_, _, err := s.replica.SubmitWrites(decoded.Writes, deadline, &r.task, func() { sendOutcome(nil) })
 		bodyReservation.release()
 		s.submissionCount.Add(-1)
 		sendOutcome(err)
@@ -92,27 +90,27 @@ func (r *request) protectBody() error {
 	return nil
 }
 
-// waitForReceipt proves r.read.resultKeys once they are decided. Like a write, it bypasses the queue of reads, so that
-// an overload of reads fails no write.
+// waitForReceipt proves r.read.resultKeys once they are decided.
 func (s *server) waitForReceipt(r *request) error {
 	r.connection.leaveLoop()
 	if err := r.protectBody(); err != nil {
 		return err
 	}
-	if _, err := s.replica.WaitForResults(r.read.resultKeys); err != nil {
+	if _, err := s.replica.WaitForResults(r.read.resultKeys, &r.task); err != nil {
+		return err
+	}
+	return s.proveReceipt(r)
+}
+
+// proveReceipt selects its root after the wait for admission, during which an earlier one could leave the window.
+func (s *server) proveReceipt(r *request) error {
+	if err := r.task.Acquire(); err != nil {
 		return err
 	}
 	root, err := s.selectRoot(r)
 	if err != nil {
 		return err
 	}
-	return s.proveReceipt(r, root)
-}
-
-func (s *server) proveReceipt(r *request, root *replica.Root) error {
 	r.read.Root.MinHeight = root.Header.Height
-	if err := s.proveSmall(r, root); !errors.Is(err, errLargeRead) {
-		return err
-	}
-	return s.proveLarge(r)
+	return s.proveRead(r, root)
 }

@@ -1,0 +1,194 @@
+package server
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"net/netip"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/clientaddress"
+)
+
+const (
+	// newestFirstDelay is the age of a flow's oldest task above which its newest go first, so
+	// that the requests served during a lasting overload still have a low latency.
+	newestFirstDelay = 100 * time.Millisecond
+	// A refusal costs a quarter of a feed, so refusing the excess at once would use up the capacity. A
+	// queued task occupies its connection instead, for as long as keeps each processor to one refusal
+	// in refusalInterval, within these bounds. See journal/overload-control.md.
+	refusalInterval = 2 * time.Millisecond
+	minQueueTimeout = 500 * time.Millisecond
+	maxQueueTimeout = 8 * time.Second
+	// taskOverhead is about the time to receive a request and send its response, which no task measures.
+	taskOverhead = 25 * time.Microsecond
+	// flowCount is the width of taskClass.queuedFlows.
+	flowCount = 32
+)
+
+// admissionQueue orders the tasks that wait for admission. It has no lock and reads no clock.
+//
+// It is a fair queue of two levels: the classes share the time for which tasks are active, and the flows of a class share
+// that class's. So a flood delays only its own flow, whatever its requests cost. See journal/admission.md.
+//
+// Invariants:
+//   - The next task is from the class, and within it from the flow, with the least usedTime.
+//   - A class or flow without a queued task saves no time for later: push raises its usedTime to that of the last one served.
+//   - A flow's continuations precede its new requests, so an overload wastes no work that has been done.
+type admissionQueue struct {
+	processorCount      int
+	classes             []*taskClass
+	length, activeCount int
+	// virtualTime is the highest usedTime at which a class has started a task.
+	virtualTime time.Duration
+}
+
+// taskClass has the tasks of one kind of request.
+type taskClass struct {
+	flows [flowCount]taskFlow
+	// Bit n of queuedFlows is set while flows[n] has a task.
+	queuedFlows uint32
+	activeCount int
+	// virtualTime is the highest usedTime at which a flow has started a task.
+	usedTime, virtualTime time.Duration
+}
+
+// taskFlow has the tasks of a class for which getFlowIndex is the same.
+type taskFlow struct {
+	continuations, arrivals taskList
+	usedTime                time.Duration
+}
+
+// flowSeed differs between replicas, so two clients that share a flow on one are unlikely to on the next.
+var flowSeed = maphash.MakeSeed()
+
+// getFlowIndex separates clients, and the sizes of one address's requests, since that may be a load balancer. A flow for each
+// address would hold one request of each phone, and so serve an overload oldest first.
+func getFlowIndex(client netip.Addr, bodyBytes int) int {
+	sizeClass := bits.Len(uint(bodyBytes>>9)) / 2
+	return (int(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16())%flowCount) + sizeClass) % flowCount
+}
+
+func (q *admissionQueue) addClass() *taskClass {
+	class := new(taskClass)
+	q.classes = append(q.classes, class)
+	return class
+}
+
+func (q *admissionQueue) push(t *task) {
+	class, flow := t.class, &t.class.flows[t.flowIndex]
+	class.usedTime = max(class.usedTime, q.virtualTime)
+	flow.usedTime = max(flow.usedTime, class.virtualTime)
+	class.queuedFlows |= 1 << t.flowIndex
+	t.getList().pushBack(t)
+	q.length++
+}
+
+// pop returns a task that has timed out, or else the next one, which is then active, or nil. Without hasCapacity, only
+// a class without an active task may start one, so that tasks which wait for the disk never block another class.
+func (q *admissionQueue) pop(now time.Time, hasCapacity bool) (t *task, hasTimedOut bool) {
+	arrivalTimeout := min(max(time.Duration(q.length/q.processorCount)*refusalInterval, minQueueTimeout), maxQueueTimeout)
+	var nextClass *taskClass
+	var nextFlow *taskFlow
+	for _, class := range q.classes {
+		var leastUsed *taskFlow
+		for remaining := class.queuedFlows; remaining != 0; remaining &= remaining - 1 {
+			flow := &class.flows[bits.TrailingZeros32(remaining)]
+			if flow.arrivals.getMaxAge(now) >= arrivalTimeout {
+				return q.remove(flow.arrivals.oldest), true
+			}
+			if flow.continuations.getMaxAge(now) >= maxQueueTimeout {
+				return q.remove(flow.continuations.oldest), true
+			}
+			if leastUsed == nil || flow.usedTime < leastUsed.usedTime {
+				leastUsed = flow
+			}
+		}
+		mayStart := leastUsed != nil && (hasCapacity || class.activeCount == 0)
+		if mayStart && (nextClass == nil || class.usedTime < nextClass.usedTime) {
+			nextClass, nextFlow = class, leastUsed
+		}
+	}
+	if nextClass == nil {
+		return nil, false
+	}
+	t = q.remove(nextFlow.getNext(now))
+	q.virtualTime = max(q.virtualTime, nextClass.usedTime)
+	nextClass.virtualTime = max(nextClass.virtualTime, nextFlow.usedTime)
+	q.activeCount++
+	nextClass.activeCount++
+	t.addUsedTime(taskOverhead)
+	return t, false
+}
+
+// finish ends a task that has been active for duration.
+func (q *admissionQueue) finish(t *task, duration time.Duration) {
+	q.activeCount--
+	t.class.activeCount--
+	t.addUsedTime(duration)
+}
+
+func (q *admissionQueue) remove(t *task) *task {
+	t.getList().remove(t)
+	if flow := &t.class.flows[t.flowIndex]; flow.arrivals.oldest == nil && flow.continuations.oldest == nil {
+		t.class.queuedFlows &^= 1 << t.flowIndex
+	}
+	q.length--
+	return t
+}
+
+// getNext requires a task in f.
+func (f *taskFlow) getNext(now time.Time) *task {
+	switch {
+	case f.continuations.oldest != nil:
+		return f.continuations.oldest
+	case f.arrivals.getMaxAge(now) > newestFirstDelay:
+		return f.arrivals.newest
+	}
+	return f.arrivals.oldest
+}
+
+func (t *task) addUsedTime(duration time.Duration) {
+	t.class.usedTime += duration
+	t.class.flows[t.flowIndex].usedTime += duration
+}
+
+func (t *task) getList() *taskList {
+	if t.isContinuation {
+		return &t.class.flows[t.flowIndex].continuations
+	}
+	return &t.class.flows[t.flowIndex].arrivals
+}
+
+// taskList links tasks through their own fields, because container/list would allocate for each request.
+type taskList struct{ oldest, newest *task }
+
+// getMaxAge returns 0 if l is empty.
+func (l *taskList) getMaxAge(now time.Time) time.Duration {
+	if l.oldest == nil {
+		return 0
+	}
+	return now.Sub(l.oldest.enqueueTime)
+}
+
+func (l *taskList) pushBack(t *task) {
+	if t.older = l.newest; t.older == nil {
+		l.oldest = t
+	} else {
+		t.older.newer = t
+	}
+	l.newest = t
+}
+
+func (l *taskList) remove(t *task) {
+	if t.older == nil {
+		l.oldest = t.newer
+	} else {
+		t.older.newer = t.newer
+	}
+	if t.newer == nil {
+		l.newest = t.older
+	} else {
+		t.newer.older = t.older
+	}
+	t.older, t.newer = nil, nil
+}

@@ -1,0 +1,129 @@
+package server
+
+import (
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// describePops queues reads of the given ages, and pops until the queue returns none or maxCount execute. It
+// returns for each read 'a' if it was admitted, 'r' if it was refused and '-' if it still waits.
+func describePops(maxCount int, ages ...time.Duration) string {
+	now, queue, indexes := time.Now(), admissionQueue{processorCount: 1}, map[*task]int{}
+	class := queue.addClass()
+	class.activeCount = 1 // The first task of a class needs no capacity.
+	for index, age := range ages {
+		queued := &task{class: class, enqueueTime: now.Add(-age)}
+		indexes[queued] = index
+		queue.push(queued)
+	}
+	outcomes := []byte(strings.Repeat("-", len(ages)))
+	for next, hasTimedOut := queue.pop(now, maxCount > 0); next != nil; next, hasTimedOut = queue.pop(now, maxCount > 0) {
+		if outcomes[indexes[next]] = 'r'; !hasTimedOut {
+			outcomes[indexes[next]], maxCount = 'a', maxCount-1
+		}
+	}
+	return string(outcomes)
+}
+
+func TestReadQueueOrder(t *testing.T) {
+	for _, test := range []struct {
+		ages     []time.Duration
+		maxCount int
+		expected string
+	}{
+		{[]time.Duration{3, 2, 1}, 2, "aa-"},
+		{[]time.Duration{newestFirstDelay + 1, 2, 1}, 2, "-aa"},
+		{[]time.Duration{minQueueTimeout, 3, 2, 1}, 2, "raa-"},
+		{[]time.Duration{3, 2, 1}, 1, "a--"},
+		{[]time.Duration{minQueueTimeout, 1}, 0, "r-"},
+	} {
+		if actual := describePops(test.maxCount, test.ages...); actual != test.expected {
+			t.Errorf("reads of ages %v with room for %d: outcomes are %q, expected %q", test.ages, test.maxCount, actual, test.expected)
+		}
+	}
+}
+
+func TestALongQueueHoldsReadsLonger(t *testing.T) {
+	ages := slices.Repeat([]time.Duration{2 * minQueueTimeout}, 2*int(maxQueueTimeout/refusalInterval))
+	ages[0] = maxQueueTimeout
+	if outcomes := describePops(0, ages...); outcomes != "r"+strings.Repeat("-", len(ages)-1) {
+		t.Errorf("%d reads were refused, expected only the one of age %s", strings.Count(outcomes, "r"), maxQueueTimeout)
+	}
+}
+
+// serveBacklogs runs the tasks of costs one at a time for duration, and queues each again. It returns the time of each.
+func serveBacklogs(queue *admissionQueue, costs map[*task]time.Duration, duration time.Duration) map[*task]time.Duration {
+	usedTimes := map[*task]time.Duration{}
+	for queued := range costs {
+		queue.push(queued)
+	}
+	for duration > 0 {
+		next, _ := queue.pop(time.Time{}, true)
+		queue.finish(next, costs[next]-taskOverhead)
+		usedTimes[next] += costs[next]
+		duration -= costs[next]
+		queue.push(next)
+	}
+	for queued := range costs {
+		queue.remove(queued)
+	}
+	return usedTimes
+}
+
+func TestClassesAndTheirFlowsShareTimeWhateverTheirCosts(t *testing.T) {
+	queue := &admissionQueue{processorCount: 1}
+	reads, lookups := queue.addClass(), queue.addClass()
+	feed, receipt, flood := &task{class: reads}, &task{class: lookups}, &task{class: lookups, flowIndex: 1}
+	// The time that it has used alone is no debt, and the others have saved none.
+	serveBacklogs(queue, map[*task]time.Duration{flood: 5 * time.Millisecond}, time.Minute)
+	usedTimes := serveBacklogs(queue, map[*task]time.Duration{feed: 100 * time.Microsecond, receipt: 50 * time.Microsecond, flood: 5 * time.Millisecond}, 4*time.Second)
+	for served, expected := range map[*task]time.Duration{feed: 2 * time.Second, receipt: time.Second, flood: time.Second} {
+		if (usedTimes[served] - expected).Abs() > 20*time.Millisecond {
+			t.Errorf("the feeds, receipts and flood used %s, %s and %s, expected 2s, 1s and 1s", usedTimes[feed], usedTimes[receipt], usedTimes[flood])
+		}
+	}
+}
+
+func TestContinuationPrecedesNewRequestsAndOutlastsTheirTimeout(t *testing.T) {
+	now, queue := time.Now(), &admissionQueue{processorCount: 1}
+	class := queue.addClass()
+	continuation := &task{class: class, isContinuation: true, enqueueTime: now.Add(-2 * minQueueTimeout)}
+	queue.push(&task{class: class, enqueueTime: now})
+	queue.push(continuation)
+	if next, hasTimedOut := queue.pop(now, true); next != continuation || hasTimedOut {
+		t.Fatalf("the next task is %+v with hasTimedOut %t, expected the continuation to start", next, hasTimedOut)
+	}
+	queue.pop(now, true)
+	queue.push(continuation)
+	if next, hasTimedOut := queue.pop(now.Add(maxQueueTimeout), false); next != continuation || !hasTimedOut {
+		t.Errorf("the next task is %+v with hasTimedOut %t, expected the continuation to time out", next, hasTimedOut)
+	}
+}
+
+func TestClassWithoutAnActiveTaskNeedsNoCapacity(t *testing.T) {
+	queue := &admissionQueue{processorCount: 1}
+	class := queue.addClass()
+	queue.push(&task{class: class})
+	queue.push(&task{class: class})
+	first, _ := queue.pop(time.Time{}, false)
+	second, _ := queue.pop(time.Time{}, false)
+	if first == nil || second != nil {
+		t.Errorf("the started tasks are %v and %v, expected only the first", first, second)
+	}
+}
+
+func TestFlowsSeparateAddressesAndSizes(t *testing.T) {
+	client, used := netip.MustParseAddr("2001:db8::1"), map[int]bool{}
+	if getFlowIndex(client, 100) == getFlowIndex(client, 80<<10) || getFlowIndex(client, 100) != getFlowIndex(client.Next(), 200) {
+		t.Error("one /64 has the wrong flows, expected one for each size class")
+	}
+	for address, index := netip.MustParseAddr("10.0.0.0"), 0; index < 10_000; address, index = address.Next(), index+1 {
+		used[getFlowIndex(address, 100)] = true
+	}
+	if len(used) != flowCount {
+		t.Errorf("10,000 addresses use %d flows, expected %d", len(used), flowCount)
+	}
+}

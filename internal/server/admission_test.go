@@ -1,0 +1,115 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"syscall"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/write"
+	"github.com/proofjoin/proofjoin/internal/replica"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
+)
+
+// startServer is startReplica for a test that changes the server.
+func startServer(t *testing.T, settings config.Settings) (_ *server, address string) {
+	started := make(chan *server, 1)
+	address, _ = startReplicaWith(t, settings, func(ctx context.Context, options Options) error {
+		replicaConfig, err := config.Load(options.Directory)
+		if err != nil {
+			return err
+		}
+		replicaConfig.Settings = replicaConfig.WithDefaults()
+		certificate, certificateErr := loadTLSCertificate(options.Directory, replicaConfig.Settings)
+		clients, clientErr := listenForClients(replicaConfig.ClientListen, certificate.newConfig())
+		peers, peerErr := net.Listen("tcp", replicaConfig.PeerListen)
+		admins, adminErr := net.Listen("tcp", replicaConfig.AdminListen)
+		polled, pollerErr := newPoller()
+		if err := errors.Join(certificateErr, clientErr, peerErr, adminErr, pollerErr); err != nil {
+			return err
+		}
+		defer polled.close()
+		metrics := newMetrics()
+		served, err := replica.New(replica.Options{Directory: options.Directory, Config: replicaConfig, PeerListener: peers, Logger: options.Logger, Metrics: metrics.registerer})
+		if err != nil {
+			return err
+		}
+		s := newServer(served, replicaConfig.Settings, options.Logger, metrics, polled)
+		started <- s
+		return s.run(ctx, clients, admins)
+	})
+	return <-started, address
+}
+
+// addActiveTasks changes the count of the active tasks of each class.
+func (l *eventLoop) addActiveTasks(count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, class := range l.queue.classes {
+		class.activeCount += count
+		l.queue.activeCount += count
+	}
+}
+
+func TestNoRequestBypassesTheAdmission(t *testing.T) {
+	settings, tlsConfig := newTLSSettings(t)
+	s, address := startServer(t, settings)
+	encodePost := func(path string, body []byte) string {
+		return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
+	}
+	expiredLookup := api.ResultsRequest{Waits: true, Keys: [][]byte{make([]byte, write.ResultKeyBytes)}}
+	requests := []string{encodePost(api.ResultsPath, expiredLookup.Append(nil))}
+	for path := range s.routes {
+		requests = append(requests, encodePost(path, nil))
+	}
+	for _, path := range []string{api.StatusPath, api.MembersPath, "/none"} {
+		requests = append(requests, "GET "+path+" HTTP/1.1\r\nHost: test\r\n\r\n")
+	}
+	var clients []*testClient
+	for range requests {
+		client := connect(t, address, tlsConfig)
+		client.send(requests[0])
+		client.requireProof()
+		clients = append(clients, client)
+	}
+
+	s.loop.addActiveTasks(math.MaxInt16)
+	for index, client := range clients {
+		client.send(requests[index])
+	}
+	if err := connect(t, address, tlsConfig).Conn.(*tls.Conn).Handshake(); !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("a handshake without admission has error %v, expected the end of the connection", err)
+	}
+	for _, client := range clients {
+		client.requireResponse(http.MethodPost, http.StatusTooManyRequests)
+	}
+	s.loop.addActiveTasks(-math.MaxInt16)
+}
+
+func TestClientThatStallsItsHandshakeHoldsNoAdmission(t *testing.T) {
+	settings, tlsConfig := newTLSSettings(t)
+	s, address := startServer(t, settings)
+	for range 2 * s.loop.maxActiveCount {
+		// The client has the server's first flight when it verifies the certificate.
+		stalling, hasReply := tlsConfig.Clone(), make(chan struct{})
+		stalling.VerifyConnection = func(tls.ConnectionState) error {
+			close(hasReply)
+			<-t.Context().Done()
+			return context.Canceled
+		}
+		outcome, client := make(chan error, 1), connect(t, address, stalling).Conn.(*tls.Conn)
+		go func() { outcome <- client.Handshake() }()
+		select {
+		case <-hasReply:
+		case err := <-outcome:
+			t.Fatalf("a handshake beside stalled ones has error %v, expected a reply", err)
+		}
+	}
+}
