@@ -30,12 +30,21 @@ const (
 	maxBatchBytes = 1<<20 - 4<<10
 )
 
+// The states of a submission. The write of an abandoned one stays unresolved, because no caller may get its result.
+const (
+	submissionAwaited = iota
+	submissionAnswered
+	submissionAbandoned
+)
+
 // submission is one effort, of at most Options.Timeout, to get the result of a write.
 type submission struct {
 	write *PendingWrite
 	done  chan struct{}
 	// failure explains the delay to a caller that stops waiting.
 	failure atomic.Pointer[failover.Failure]
+	// state leaves submissionAwaited once, by whichever comes first: the result, or a Wait that gives up.
+	state atomic.Int32
 	// receipt and err are valid once done is closed. Only the batch's goroutine uses isFinished.
 	receipt    Receipt
 	err        error
@@ -223,7 +232,8 @@ func finishSubmissions(sent []*submission, results []write.Result, height uint64
 		case result.Status == write.Pending:
 			pendingCount++
 		default:
-			current.finish(current.write.session.finishWrite(current.write.id, result, height))
+			isAwaited := current.state.CompareAndSwap(submissionAwaited, submissionAnswered)
+			current.finish(current.write.session.finishWrite(current.write.id, result, height, isAwaited))
 		}
 	}
 	if pendingCount > 0 {

@@ -118,6 +118,7 @@ type Client struct {
 	proofs         *proofcache.Cache
 	batcher        writeBatcher
 	batchLimit     batchLimit
+	sharedSessions sharedSessionSet
 	// readTransit is the time.Duration of the last response that only a nonce exchange could prove fresh, or 0.
 	readTransit     atomic.Int64
 	clockTask       backgroundTask
@@ -271,6 +272,8 @@ func (c *Client) call(ctx context.Context, request failover.Request) (*failover.
 	response, err := c.pool.Call(ctx, request)
 	if err == nil {
 		c.refreshEndpointsIfDue()
+	} else {
+		c.sharedSessions.saveConflict(c.trust.CheckConflict())
 	}
 	var failure *failover.Failure
 	if !errors.As(err, &failure) {

@@ -172,7 +172,12 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			return result, nil
 		}
 		if isStored {
-			scope.session.storage.savePage(lastAttempt, result)
+			// Another call can deliver a greater height while the page is saved. The next answer is not saved, so that it is not overtaken too.
+			if scope.session.storage.savePage(lastAttempt, result); !scope.session.raiseHeight(result.Height) {
+				isStored = false
+				result.Release()
+				continue
+			}
 		}
 		now := c.readClock()
 		if result.CheckTime = time.UnixMicro(now.Wall); c.isProvenFresh(result.header, c.time.GetEvidence(now), scope.maxAge) {

@@ -2,6 +2,10 @@ package proofjoin
 
 import (
 	"encoding/json"
+	"errors"
+	"runtime"
+	"sync"
+	"weak"
 )
 
 // sharedSession is the link between a session and the saved form that other processes also use.
@@ -18,7 +22,38 @@ type sharedSession struct {
 func (c *Client) NewSharedSession(update func(merge func(stored []byte) ([]byte, error)) error) *Session {
 	session := c.NewSession()
 	session.shared = &sharedSession{update: update}
+	sessions, key := &c.sharedSessions.sessions, weak.Make(session)
+	sessions.Store(key, nil)
+	runtime.AddCleanup(session, sessions.Delete, any(key))
 	return session
+}
+
+// sharedSessionSet holds the shared sessions of a client, weakly because a session needs no closing. Any call of the client can
+// find a conflict, and an app may end at that error, so each session saves the evidence before that call returns.
+type sharedSessionSet struct {
+	// sessions has keys of type weak.Pointer[Session].
+	sessions sync.Map
+	// mutex guards savedConflict, which all sessions have saved.
+	mutex         sync.Mutex
+	savedConflict error
+}
+
+// saveConflict does nothing for nil. If a session fails to save conflict, the next call tries again.
+func (s *sharedSessionSet) saveConflict(conflict error) {
+	if conflict == nil {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if errors.Is(conflict, s.savedConflict) {
+		return
+	}
+	s.savedConflict = conflict
+	for key := range s.sessions.Range {
+		if key.(weak.Pointer[Session]).Value().SyncShared() != nil {
+			s.savedConflict = nil
+		}
+	}
 }
 
 // SyncShared merges a session from NewSharedSession with its saved form. It does nothing for another session.

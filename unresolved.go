@@ -11,13 +11,13 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 )
 
-// writeRecord is what a session remembers of a write until it knows the outcome, or the result is no
+// writeRecord is what a session remembers of a write until a caller has the outcome, or the result is no
 // longer retained. Its JSON form is part of a saved session.
 type writeRecord struct {
 	Account     string `json:"account"`
 	Expiry      int64  `json:"expiry"`
 	ContentHash []byte `json:"content_hash"`
-	// Targets holds a hash of each document that the write changes.
+	// Targets holds a hash of each document that the write changes. It is empty once the write has a result.
 	Targets []uint64 `json:"targets"`
 }
 
@@ -117,6 +117,16 @@ func (u *unresolvedWrites) remove(id WriteID) {
 		if len(u.byTarget[target]) == 0 {
 			delete(u.byTarget, target)
 		}
+	}
+}
+
+// clearTargets keeps the record of id, if any, but as no predecessor of later writes.
+func (u *unresolvedWrites) clearTargets(id WriteID) {
+	if u.buildIndex(); u.byID[id] != nil {
+		record := *u.byID[id]
+		record.Targets = []uint64{}
+		u.remove(id)
+		u.add(id, &record)
 	}
 }
 

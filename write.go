@@ -132,7 +132,7 @@ func (s *Session) Submit(ctx context.Context, key *Key, operations ...Operation)
 			return pending, err
 		}
 		var unknown *UnknownOutcomeError
-		if _, err := s.Resolve(ctx, blocker.getID()); errors.As(err, &unknown) && !errors.Is(err, ErrNotRetained) {
+		if _, err := s.waitForResult(ctx, blocker.getID(), false); errors.As(err, &unknown) && !errors.Is(err, ErrNotRetained) {
 			return nil, fmt.Errorf("wait for the session's earlier write %s to the same document: %w", unknown.ID, unknown.Cause)
 		}
 	}
@@ -167,6 +167,10 @@ func (s *Session) signWrite(ctx context.Context, unsigned *write.Write, key *Key
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	// Under the mutex, so that ListUnresolved after a cancellation has each write that is sent.
+	if err := ctx.Err(); err != nil {
+		return nil, nil, fmt.Errorf("%w (%w)", ErrUnavailable, err)
+	}
 	pending := &PendingWrite{session: s, id: WriteID(signed.GetResultKey()), data: signed.Bytes}
 	s.unresolved.add(pending.id, &writeRecord{key.Account, signed.Expiry, signed.ContentHash[:], targets})
 	if err := s.syncSharedLocked(); err != nil {
@@ -217,6 +221,9 @@ func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
 	p.mutex.Unlock()
 	select {
 	case <-ctx.Done():
+		if current.state.CompareAndSwap(submissionAwaited, submissionAbandoned); current.state.Load() == submissionAnswered {
+			<-current.done
+		}
 	case <-current.done:
 	}
 	// If both are ready, the result takes precedence.
@@ -235,21 +242,33 @@ func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
 			p.submission = nil
 		}
 		p.mutex.Unlock()
+	} else if current.state.Load() == submissionAbandoned {
+		// The height is saved. After an error, the saved form only lists the write for longer.
+		_ = p.session.recordResult(p.id, true)
 	}
 	return current.receipt, current.err
 }
 
+// recordResult saves that the write has a result. It stays unresolved unless isDelivered, which means that the app gets that.
+func (s *Session) recordResult(id WriteID, isDelivered bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if isDelivered {
+		s.unresolved.remove(id)
+	} else {
+		s.unresolved.clearTargets(id)
+	}
+	return s.syncSharedLocked()
+}
+
 // finishWrite records a result that is not write.Pending and was proven at provenHeight.
-func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint64) (Receipt, error) {
+func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint64, isDelivered bool) (Receipt, error) {
 	height := provenHeight
 	if result.Status.IsStored() {
 		height = result.Height
 	}
 	s.raiseHeight(height)
-	s.mutex.Lock()
-	s.unresolved.remove(id)
-	err := s.syncSharedLocked()
-	s.mutex.Unlock()
+	err := s.recordResult(id, isDelivered)
 	if cached := s.client.schema.Load(); cached != nil && (result.Status == write.InvalidDocument || result.Status == write.UnknownCollection) {
 		cached.isSuspect.Store(true)
 	}
@@ -272,13 +291,17 @@ func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint
 // Results are retained for two minutes after expiry. An id that expires over two minutes from now
 // has an unknown outcome whose cause is ErrInvalidRequest.
 func (s *Session) Resolve(ctx context.Context, id WriteID) (Receipt, error) {
+	return s.waitForResult(ctx, id, true)
+}
+
+func (s *Session) waitForResult(ctx context.Context, id WriteID, isDelivered bool) (Receipt, error) {
 	for {
 		result, height, err := s.client.fetchResult(ctx, id)
 		if err != nil {
 			return Receipt{}, &UnknownOutcomeError{id, err}
 		}
 		if result.Status != write.Pending {
-			return s.finishWrite(id, result, height)
+			return s.finishWrite(id, result, height, isDelivered)
 		}
 		select {
 		case <-ctx.Done():
@@ -288,7 +311,7 @@ func (s *Session) Resolve(ctx context.Context, id WriteID) (Receipt, error) {
 	}
 }
 
-// ListUnresolved returns the session's writes that have no known outcome, for Resolve after a restore.
+// ListUnresolved returns the session's writes whose outcome no call has returned, for Resolve after a restore or a cancellation.
 func (s *Session) ListUnresolved() []WriteID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 )
@@ -33,13 +34,15 @@ type call struct {
 	unobserved, finished chan struct{}
 	// listener, unless nil, awaits the next value. It belongs to the call's goroutine.
 	listener Listener
-	// turn is closed when the earlier calls that write are in order, and endTurn lets the next one follow.
+	// turn is closed when the earlier calls that this one follows are in order, and endTurn lets the next one follow.
 	turn    <-chan struct{}
 	endTurn func()
+	// deadline is the timeout after Start, so that the waits of calls that follow each other do not add up.
+	deadline time.Time
 }
 
 // Start begins method, and returns the id for Next and Cancel. It does not block. key may be nil unless the method signs.
-// The calls of "write" and "enqueue" are in the order of their starts.
+// The calls of "write" are in the order of their starts, and each method of an outbox follows the earlier calls of "enqueue".
 func (s *Session) Start(method, argumentsJSON string, key *Key) int32 {
 	c := &call{session: s.session, arguments: argumentsJSON, key: key, listeners: make(chan Listener), endTurn: func() {}}
 	c.unobserved, c.finished = make(chan struct{}), make(chan struct{})
@@ -48,18 +51,41 @@ func (s *Session) Start(method, argumentsJSON string, key *Key) int32 {
 	if s.lastID++; s.isClosed {
 		return s.lastID
 	}
-	if method == "write" || method == "enqueue" {
-		previous, own := s.lastTurn, make(chan struct{})
-		c.turn, s.lastTurn = previous, own
-		c.endTurn = sync.OnceFunc(func() {
-			<-previous
-			close(own)
-		})
+	c.turn, c.deadline = s.enqueueTurn, time.Now().Add(s.timeout)
+	switch method {
+	case "write":
+		s.writeTurn = c.takeTurn(s.writeTurn)
+	case "enqueue":
+		s.enqueueTurn = c.takeTurn(s.enqueueTurn)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	s.calls[s.lastID] = c
 	go c.run(method)
 	return s.lastID
+}
+
+// takeTurn makes c follow previous, and returns the turn of the next call.
+func (c *call) takeTurn(previous <-chan struct{}) chan struct{} {
+	next := make(chan struct{})
+	c.turn, c.endTurn = previous, sync.OnceFunc(func() {
+		go func() {
+			<-previous
+			close(next)
+		}()
+	})
+	return next
+}
+
+// waitForTurn fails if ctx has ended, also if the turn has come.
+func (c *call) waitForTurn(ctx context.Context) error {
+	select {
+	case <-c.turn:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w: the call ended before its turn, without effect (%w)", proofjoin.ErrUnavailable, ctx.Err())
+	}
+	return nil
 }
 
 // Next calls listener exactly once, with the next value of call id. It does not block.
@@ -101,7 +127,7 @@ func (c *call) run(method string) {
 	defer close(c.finished)
 	defer c.cancel()
 	err := c.runMethod(method)
-	if writes := c.turn != nil; !writes && err != nil {
+	if writes := method == "write" || method == "enqueue"; !writes && err != nil {
 		err = cmp.Or(c.ctx.Err(), err) // Close also causes errors of the storage and of the client.
 	}
 	c.endTurn()

@@ -1,6 +1,7 @@
 package mobile
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/proofjoin/proofjoin"
@@ -57,12 +58,16 @@ func (c *call) write(arguments *writeArguments) error {
 	if err != nil {
 		return err
 	}
-	<-c.turn
-	pending, err := c.session.Submit(c.ctx, c.getKey(), operations...)
+	ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+	defer cancel()
+	if err := c.waitForTurn(ctx); err != nil {
+		return err
+	}
+	pending, err := c.session.Submit(ctx, c.getKey(), operations...)
 	if c.endTurn(); err != nil {
 		return err
 	}
-	return c.yieldResult(pending.Wait(c.ctx))
+	return c.yieldResult(pending.Wait(ctx))
 }
 
 type resolveArguments struct {
@@ -89,14 +94,19 @@ func (c *call) runOutboxMethod(method string, arguments *outboxArguments) error 
 	if err != nil {
 		return err
 	}
+	// The earlier calls have earlier deadlines, and an entry that needs no request is stored also after its own.
+	if err := c.waitForTurn(c.ctx); err != nil {
+		return err
+	}
 	switch method {
 	case "enqueue":
 		operations, err := convertOperations(arguments.Operations)
 		if err != nil {
 			return err
 		}
-		<-c.turn
-		return c.yieldResult(outbox.Enqueue(c.ctx, arguments.Label, operations...))
+		ctx, cancel := context.WithDeadline(c.ctx, c.deadline)
+		defer cancel()
+		return c.yieldResult(outbox.Enqueue(ctx, arguments.Label, operations...))
 	case "list_pending":
 		pending, err := outbox.ListPending()
 		return c.yieldResult(append([]proofjoin.OutboxEntry{}, pending...), err)

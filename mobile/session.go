@@ -24,13 +24,14 @@ type Session struct {
 	client  *proofjoin.Client
 	session *proofjoin.Session
 	storage Storage
+	timeout time.Duration
 	// mutex guards the remaining fields.
 	mutex    sync.Mutex
 	isClosed bool
 	calls    map[int32]*call
 	lastID   int32
-	// lastTurn is closed when the last call that writes has taken its position in the order of writes.
-	lastTurn chan struct{}
+	// Each is closed when the calls of "write", or of "enqueue", that have started have taken their positions in their order.
+	writeTurn, enqueueTurn chan struct{}
 }
 
 type options struct {
@@ -54,8 +55,9 @@ func decodeJSON(text string, destination any) error {
 // Open returns the session in storage, or a new one in memory if that is nil. It sends no request, and closes storage if it fails.
 // A nil transport stands for Go's own HTTP stack, which ignores the platform's proxy settings.
 func Open(clusterJSON, optionsJSON string, storage Storage, transport Transport) (*Session, error) {
-	s := &Session{storage: storage, calls: map[int32]*call{}, lastTurn: make(chan struct{})}
-	close(s.lastTurn)
+	firstTurn := make(chan struct{})
+	close(firstTurn)
+	s := &Session{storage: storage, calls: map[int32]*call{}, writeTurn: firstTurn, enqueueTurn: firstTurn}
 	if err := s.open(clusterJSON, optionsJSON, transport); err != nil {
 		s.Close()
 		return nil, encodeError(err)
@@ -73,6 +75,7 @@ func (s *Session) open(clusterJSON, optionsJSON string, transport Transport) (er
 		MaxAge: time.Duration(decoded.MaxAgeMs) * time.Millisecond, Timeout: time.Duration(decoded.TimeoutMs) * time.Millisecond,
 		CompressResponses: decoded.CompressResponses, ProofCacheBytes: decoded.CacheBytes,
 	}
+	s.timeout = cmp.Or(clientOptions.Timeout, proofjoin.DefaultTimeout)
 	if decoded.ExpectedSchema != "" {
 		clientOptions.ExpectedSchema = []byte(decoded.ExpectedSchema)
 	}

@@ -38,7 +38,7 @@ func startFixture(t *testing.T) *fixture {
 	t.Parallel()
 	cluster := proofjointest.Start(t, proofjointest.Options{Schema: []byte(notesSchema)})
 	clusterJSON := string(must(os.ReadFile(cluster.ManifestPath)))
-	session := must(mobile.Open(clusterJSON, "", must(mobile.OpenDirectoryStorage(t.TempDir())), nil))
+	session := must(mobile.Open(clusterJSON, `{"timeout_ms": 60000}`, must(mobile.OpenDirectoryStorage(t.TempDir())), nil))
 	t.Cleanup(session.Close)
 	return &fixture{session, t, clusterJSON, must(mobile.ParseKey(string(cluster.AdminKey.Marshal())))}
 }

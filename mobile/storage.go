@@ -11,7 +11,7 @@ import (
 type Storage interface {
 	// Load returns null or no bytes if name has no value.
 	Load(name string) ([]byte, error)
-	// Save is atomic, and durable once it has succeeded.
+	// Save is atomic, and durable once it has succeeded. In Objective-C and Swift, data is valid only until it returns.
 	Save(name string, data []byte) error
 	// Delete succeeds if name has no value.
 	Delete(name string) error

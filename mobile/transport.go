@@ -10,8 +10,10 @@ import (
 // Transport is the platform's HTTP stack, with the app's proxy, trust and network settings.
 type Transport interface {
 	// Post starts a request and returns at once. It reports to response from any thread, and follows no redirect.
+	// In Objective-C and Swift, body is valid only until it returns.
 	Post(url string, body []byte, response *Response) Exchange
-	// CloseIdleConnections is called when a request has been silent for long, as after a change of network.
+	// CloseIdleConnections is called when a request has been silent for long, as after a change of network. Later requests
+	// must use new connections, also if another request still has the old one.
 	CloseIdleConnections()
 }
 

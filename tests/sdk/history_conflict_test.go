@@ -55,6 +55,34 @@ func TestConflictEndsAllCallsUntilTheVotersChange(t *testing.T) {
 	})
 }
 
+func TestStoredSessionKeepsAConflictAcrossARestart(t *testing.T) {
+	for name, findConflict := range map[string]func(*testing.T, *proofjoin.Client, *proofjoin.Session) error{
+		"its read": func(t *testing.T, _ *proofjoin.Client, session *proofjoin.Session) error {
+			_, _, err := readName(t.Context(), session)
+			return err
+		},
+		"a read of another session": func(t *testing.T, client *proofjoin.Client, _ *proofjoin.Session) error {
+			_, _, err := readName(t.Context(), client.NewSession())
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				storage, client := newMemoryStorage(), cluster.openClient(proofjoin.Options{})
+				session, err := client.OpenSession(storage)
+				requireSuccess(t, err)
+				requireName(t, session, "")
+				cluster.serveOtherHistory()
+				requireClass(t, findConflict(t, client, session), proofjoin.ErrConflict)
+				cluster.intercept(nil)
+				time.Sleep(time.Second)
+				requireReadError(t, cluster.startApp(storage.clone(), proofjoin.Options{}), proofjoin.ErrConflict)
+				requireReadError(t, session, proofjoin.ErrConflict)
+			})
+		})
+	}
+}
+
 func TestSavedSessionDetectsAnotherHistory(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		session := cluster.openSession(proofjoin.Options{})

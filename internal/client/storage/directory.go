@@ -13,8 +13,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 )
 
-// lockName is no valid name of a record.
-const lockName = ".lock"
+// No valid name of a record has a dot.
+const lockName, temporarySuffix = ".lock", ".tmp"
 
 // Directory is a Backend with one file for each name. It holds a lock from OpenDirectory until Close or the end of the process.
 // Two writers would overwrite each other's entries of an outbox, and an app easily has two: in an extension, or in a second process.
@@ -77,7 +77,9 @@ func (d *Directory) Save(name string, data []byte) error {
 
 // Delete implements Backend.
 func (d *Directory) Delete(name string) error {
-	return d.accessFile(name, func(path string) error { return ignoreAbsence(os.Remove(path)) })
+	return d.accessFile(name, func(path string) error {
+		return errors.Join(ignoreAbsence(os.Remove(path)), ignoreAbsence(os.Remove(path+temporarySuffix)))
+	})
 }
 
 func ignoreAbsence(err error) error {
@@ -89,13 +91,14 @@ func ignoreAbsence(err error) error {
 
 // replaceFile uses a fixed temporary name, because apps are killed often, and each random one would stay forever.
 func replaceFile(path string, data []byte) error {
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
+		// The partial file may have taken the last free space.
+		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err

@@ -71,7 +71,7 @@ func (r Records) saveIndex(index []indexEntry) error {
 	for _, entry := range index {
 		payload = binary.BigEndian.AppendUint32(append(append(payload, entry.key[:]...), entry.slot), uint32(entry.blockCount))
 	}
-	return r.Save(indexName, payload)
+	return r.saveOnce(indexName, payload)
 }
 
 // LoadPage returns nil if no page has key.
@@ -154,7 +154,7 @@ func (r Records) SavePage(key PageKey, page *Page, capacityBytes int) error {
 			return err
 		}
 	}
-	return r.Save(getSlotName(added.slot), payload)
+	return r.saveOnce(getSlotName(added.slot), payload)
 }
 
 // DeletePages deletes all pages, whatever their state or cluster.

@@ -73,8 +73,20 @@ func (r Records) Load(name string) ([]byte, error) {
 	return data[start:end], nil
 }
 
-// Save creates or replaces a record.
+// Save creates or replaces a record. The cached pages are expendable and may have taken the last free space, so after a
+// failure it deletes them and tries again.
 func (r Records) Save(name string, payload []byte) error {
+	err := r.saveOnce(name, payload)
+	if err == nil {
+		return nil
+	}
+	if index, _ := r.Backend.Load(indexName); index == nil || r.DeletePages() != nil {
+		return err
+	}
+	return r.saveOnce(name, payload)
+}
+
+func (r Records) saveOnce(name string, payload []byte) error {
 	content := slices.Concat([]byte{recordVersion}, r.ClusterID[:], payload)
 	if err := r.Backend.Save(name, appendChecksum(content, name, content)); err != nil {
 		return fmt.Errorf("%w: save %q: %w", ErrFailed, name, err)

@@ -22,7 +22,9 @@ let chunkCount = 0;
 /** The first segment of the path selects the behavior. */
 const server = createServer((request, response) => {
   const behavior = request.url?.split("/")[1];
-  if (behavior === "honest") response.end(Buffer.from(honest.responses["/v1/query"]?.body ?? "", "base64"));
+  // React Native on Android sends no body without a type.
+  if (request.method === "POST" && request.headers["content-type"] !== "text/plain") response.destroy();
+  else if (behavior === "honest") response.end(Buffer.from(honest.responses["/v1/query"]?.body ?? "", "base64"));
   else if (behavior === "refusing") response.writeHead(400).end(Uint8Array.of(1, 3, 0));
   else if (behavior === "compressed") response.writeHead(200, { "Content-Encoding": "gzip" }).end(gzipSync(CHUNK));
   else if (behavior === "reset") response.destroy();

@@ -46,6 +46,9 @@ private final class ContinuationListener: NSObject, MobileListenerProtocol {
   func onNext(_ valueJSON: String?, errorJSON: String?) { continuation.resume(returning: (valueJSON ?? "", errorJSON ?? "")) }
 }
 
+/// The binding passes Go's memory, which is valid only during the call. Assigning a `Data` does not copy its bytes.
+func copyLentBytes(_ data: Data?) -> Data { data?.withUnsafeBytes { (bytes: UnsafeRawBufferPointer) in Data(bytes) } ?? Data() }
+
 /// Converts the error of a synchronous function of the binding, which returns nil if it fails.
 func callBinding<Value>(_ function: (inout NSError?) -> Value?) throws -> Value {
   var error: NSError?

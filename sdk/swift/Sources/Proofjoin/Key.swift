@@ -38,5 +38,5 @@ private final class ClosureSigner: NSObject, MobileSignerProtocol {
 
   init(_ closure: @escaping (Data) throws -> Data) { self.closure = closure }
 
-  func sign(_ message: Data?) throws -> Data { try closure(message ?? Data()) }
+  func sign(_ message: Data?) throws -> Data { try closure(copyLentBytes(message)) }
 }

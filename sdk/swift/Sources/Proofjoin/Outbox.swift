@@ -11,7 +11,7 @@ public struct OutboxOutcome: Decodable, Sendable {
 
   public let sequence: UInt64
   public let label: String
-  /// Empty if the write was applied, and otherwise `canceled` or that of a rejection.
+  /// Empty if the write was applied, and otherwise `canceled`, `damaged` or that of a rejection.
   public let reason: String
   public let operationIndex: Int
 }
@@ -22,6 +22,7 @@ public struct Outbox: Sendable {
   let account: String
 
   /// Stores one atomic write without a request, and returns its sequence number. `label` is the app's own, and is never sent.
+  /// After a cancellation the entry may exist, and `listPending` then has it.
   @discardableResult
   public func enqueue(_ operations: [WriteOperation], label: String) async throws -> UInt64 {
     try await session.start("enqueue", ["account": account, "label": label, "operations": operations]).receiveValue()

@@ -5,7 +5,8 @@ import Mobile
   import FoundationNetworking
 #endif
 
-/// Keeps a session, its cached pages and its outboxes. `load` returns empty data for an absent name.
+/// Keeps a session, its cached pages and its outboxes. `load` returns empty data for an absent name. The data of `save`
+/// is valid only during that call.
 public typealias Storage = MobileStorageProtocol
 
 /// Fails while another session has `directory` open. It excludes the directory from the device's backups.
@@ -81,7 +82,7 @@ public final class Session: @unchecked Sendable {
     try start("watch_feed", query.arguments).makeStream()
   }
 
-  /// Applies `operations` atomically. After a cancellation the write may still apply, and `listUnresolved` has its id.
+  /// Applies `operations` atomically. After a cancellation the write may apply, and `listUnresolved` then has its id until `resolve`.
   @discardableResult
   public func write(_ operations: [WriteOperation], key: Key) async throws -> Receipt {
     try await start("write", ["operations": operations], key: key).receiveValue()

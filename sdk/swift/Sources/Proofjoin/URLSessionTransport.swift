@@ -26,7 +26,7 @@ final class URLSessionTransport: NSObject, MobileTransportProtocol {
     }
     var request = URLRequest(url: parsed)
     request.httpMethod = "POST"
-    request.httpBody = body
+    request.httpBody = copyLentBytes(body)
     request.setValue("application/octet-stream", forHTTPHeaderField: "Content-Type")
     let task = session.dataTask(with: request)
     session.delegateQueue.addOperation { [forwarder] in forwarder.responses[task.taskIdentifier] = response }

@@ -10,7 +10,7 @@ export function selectFetch(): Fetch {
 }
 
 /** Resolves when the headers have arrived. A progress event beyond the limit of a response aborts the download. */
-const fetchWithXhr: Fetch = (url, { method, body, signal }) =>
+const fetchWithXhr: Fetch = (url, { method, headers, body, signal }) =>
   new Promise<FetchResponse>((resolveResponse, rejectResponse) => {
     const request = new XMLHttpRequest();
     let reportProgress: (() => void) | undefined;
@@ -65,7 +65,7 @@ const fetchWithXhr: Fetch = (url, { method, body, signal }) =>
     });
     request.open(method, url);
     request.responseType = "arraybuffer";
-    request.setRequestHeader("Accept-Encoding", "identity");
+    for (const [name, value] of Object.entries({ ...headers, "Accept-Encoding": "identity" })) request.setRequestHeader(name, value);
     request.send(body);
   });
 

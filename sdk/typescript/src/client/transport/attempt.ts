@@ -58,7 +58,10 @@ export class Attempt {
     if (mayBeLarge && body.length > LARGE_BYTES) this.uploadMs = body.length / MIN_UPLOAD_BYTES_PER_MS;
     const { fetch } = this.table.options;
     const url = `${this.target.url}${path}?route=${this.route.toString(16)}${this.isDeclinable ? "&declinable" : ""}${extraQuery}`;
-    const init = { method: "POST", body: body as Uint8Array<ArrayBuffer>, signal: this.controller.signal, redirect: "error" } as const;
+    // React Native on Android refuses a body without a type. This one needs no CORS preflight.
+    const headers = { "Content-Type": "text/plain" };
+    const { signal } = this.controller;
+    const init = { method: "POST", headers, body: body as Uint8Array<ArrayBuffer>, signal, redirect: "error" } as const;
     this.table.openAttempts.add(this);
     try {
       const response = await fetch(url, init);

@@ -5,7 +5,7 @@ import type { FetchResponse } from "../response_body.js";
 /** The part of `fetch` that the SDK uses. */
 export type Fetch = (
   url: string,
-  init: { method: "POST"; body: Uint8Array<ArrayBuffer>; signal: AbortSignal; redirect: "error" },
+  init: { method: "POST"; headers: Record<string, string>; body: Uint8Array<ArrayBuffer>; signal: AbortSignal; redirect: "error" },
 ) => Promise<FetchResponse>;
 
 export type RequestClass = "read" | "write" | "background";

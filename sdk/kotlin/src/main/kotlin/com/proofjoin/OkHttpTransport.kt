@@ -5,6 +5,7 @@ import com.proofjoin.mobile.Response
 import com.proofjoin.mobile.Transport
 import okhttp3.Call
 import okhttp3.Callback
+import okhttp3.ConnectionPool
 import okhttp3.Dispatcher
 import okhttp3.OkHttpClient
 import okhttp3.Request
@@ -18,7 +19,9 @@ import java.util.concurrent.TimeUnit
  * concurrency: OkHttp's would end the long poll of a watch, and queue every request behind five of those.
  */
 internal class OkHttpTransport(appClient: OkHttpClient) : Transport {
-    private val client = appClient.newBuilder()
+    @Volatile
+    private var client = appClient.newBuilder()
+        .connectionPool(ConnectionPool())
         .dispatcher(Dispatcher().apply { maxRequests = Int.MAX_VALUE }.apply { maxRequestsPerHost = Int.MAX_VALUE })
         .readTimeout(0, TimeUnit.SECONDS)
         .callTimeout(0, TimeUnit.SECONDS)
@@ -36,9 +39,20 @@ internal class OkHttpTransport(appClient: OkHttpClient) : Transport {
         null
     }
 
-    override fun closeIdleConnections() = client.connectionPool.evictAll()
+    /** Eviction skips an HTTP/2 connection that has a pending request, so later requests get a new pool. */
+    @Synchronized
+    override fun closeIdleConnections() {
+        val retired = client.connectionPool
+        client = client.newBuilder().connectionPool(ConnectionPool()).build()
+        retired.evictAll()
+    }
 
-    fun close() = client.dispatcher.executorService.shutdown()
+    /** Closing a TLS connection writes to it, which Android forbids on the main thread. */
+    @Synchronized
+    fun close() = client.dispatcher.executorService.run {
+        if (!isShutdown) execute(client.connectionPool::evictAll)
+        shutdown()
+    }
 
     private class ResponseForwarder(private val destination: Response) : Callback {
         override fun onFailure(call: Call, e: IOException) = destination.finish(e.toString())

@@ -12,7 +12,7 @@ import kotlinx.serialization.json.put
 @Serializable
 data class OutboxEntry(val sequence: Long, val label: String)
 
-/** [reason] is empty if the write was applied, and otherwise `canceled` or that of a [WriteRejectedException]. */
+/** [reason] is empty if the write was applied, and otherwise `canceled`, `damaged` or that of a [WriteRejectedException]. */
 @Serializable
 data class OutboxOutcome(val sequence: Long, val label: String, val reason: String, @SerialName("operation_index") val operationIndex: Int)
 

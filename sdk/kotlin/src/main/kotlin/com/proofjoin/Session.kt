@@ -1,13 +1,17 @@
 package com.proofjoin
 
 import com.proofjoin.mobile.Mobile
+import kotlinx.coroutines.CancellationException
+import kotlinx.coroutines.CompletableDeferred
+import kotlinx.coroutines.NonCancellable
 import kotlinx.coroutines.flow.Flow
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.flow
-import kotlinx.coroutines.suspendCancellableCoroutine
+import kotlinx.coroutines.withContext
 import kotlinx.serialization.SerialName
 import kotlinx.serialization.Serializable
 import kotlinx.serialization.json.Json
+import kotlinx.serialization.json.JsonArray
 import kotlinx.serialization.json.JsonObject
 import kotlinx.serialization.json.JsonObjectBuilder
 import kotlinx.serialization.json.JsonPrimitive
@@ -17,6 +21,7 @@ import kotlinx.serialization.json.jsonObject
 import kotlinx.serialization.json.put
 import okhttp3.OkHttpClient
 import java.io.File
+import java.util.concurrent.ConcurrentHashMap
 import kotlin.time.Duration
 
 /** Keeps a session, its cached pages and its outboxes. [openDirectoryStorage] suits most apps. */
@@ -55,16 +60,19 @@ class Session(clusterJson: String, storage: Storage? = null, options: Options = 
     AutoCloseable {
     private val transport = OkHttpTransport(httpClient)
 
+    /** By write id, the receipts that the binding has delivered to a coroutine that was canceled before it could return them. */
+    private val undeliveredReceipts: MutableMap<String, Receipt> = ConcurrentHashMap()
+
     /** The three functions of docs/spec/mobile.md, which a React Native module forwards. */
     val binding: com.proofjoin.mobile.Session = callBinding { Mobile.open(clusterJson, json.encodeToString(options), storage, transport) }
 
-    suspend fun query(query: Query): Page = call<Page>("query", encodeObject(query)).first()
+    suspend fun query(query: Query): Page = call<Page>("query", encodeQuery(query)).first()
 
     /** Returns the stored page of [query] without a request, or null unless it is at most [maxAge] old. */
-    suspend fun queryCached(query: Query, maxAge: Duration): Page? = readCached("query", encodeObject(query), maxAge)
+    suspend fun queryCached(query: Query, maxAge: Duration): Page? = readCached("query", encodeQuery(query), maxAge)
 
     /** Emits the page, and then the page again after each change. */
-    fun watch(query: Query): Flow<Page> = call("watch", encodeObject(query))
+    fun watch(query: Query): Flow<Page> = call("watch", encodeQuery(query))
 
     suspend fun readFeed(query: FeedQuery): Feed = call<Feed>("feed", encodeObject(query)).first()
 
@@ -72,14 +80,16 @@ class Session(clusterJson: String, storage: Storage? = null, options: Options = 
 
     fun watchFeed(query: FeedQuery): Flow<Feed> = call("watch_feed", encodeObject(query))
 
-    /** Applies [operations] atomically. After a cancellation the write may still apply, and [listUnresolved] has its id. */
+    /** Applies [operations] atomically. After a cancellation the write may apply, and [listUnresolved] then has its id until [resolve]. */
     suspend fun write(key: Key, vararg operations: Operation): Receipt =
-        call<Receipt>("write", buildJsonObject { putOperations(operations) }, key).first()
+        receiveReceipt("write", buildJsonObject { putOperations(operations) }, key)
 
     /** Returns the final outcome of a write after an [UnknownOutcomeException], as [write] does. */
-    suspend fun resolve(writeId: String): Receipt = call<Receipt>("resolve", buildJsonObject { put("write_id", writeId) }).first()
+    suspend fun resolve(writeId: String): Receipt =
+        undeliveredReceipts.remove(writeId) ?: receiveReceipt("resolve", buildJsonObject { put("write_id", writeId) }, null)
 
-    suspend fun listUnresolved(): List<String> = call<List<String>>("list_unresolved", buildJsonObject {}).first()
+    suspend fun listUnresolved(): List<String> =
+        (call<List<String>>("list_unresolved", buildJsonObject {}).first() + undeliveredReceipts.keys).distinct()
 
     /** The session must have storage. */
     fun getOutbox(account: String): Outbox = Outbox(this, account)
@@ -88,6 +98,11 @@ class Session(clusterJson: String, storage: Storage? = null, options: Options = 
     override fun close() {
         binding.close()
         transport.close()
+    }
+
+    private suspend fun receiveReceipt(method: String, arguments: JsonObject, key: Key?): Receipt {
+        val receipts = call(method, arguments, key) { json.decodeFromString<Receipt>(it).apply { undeliveredReceipts[writeId] = this } }
+        return receipts.first().apply { undeliveredReceipts -= writeId }
     }
 
     private suspend inline fun <reified T> readCached(method: String, arguments: JsonObject, maxAge: Duration): T? = try {
@@ -109,21 +124,34 @@ class Session(clusterJson: String, storage: Storage? = null, options: Options = 
         }
     }
 
-    private suspend fun <T> receiveNext(id: Int, decode: (String) -> T): T? = suspendCancellableCoroutine { continuation ->
+    /** A cancellation waits until the call has ended, so that it has no effect later. */
+    private suspend fun <T> receiveNext(id: Int, decode: (String) -> T): T? {
+        val answer = CompletableDeferred<Result<T?>>()
         binding.next(id) { value, error ->
             val result = runCatching {
                 if (error.isNotEmpty()) throw decodeError(error)
                 if (value.isEmpty()) null else decode(value)
             }
-            continuation.resumeWith(result)
+            answer.complete(result)
         }
+        return try {
+            answer.await()
+        } catch (exception: CancellationException) {
+            binding.cancel(id)
+            withContext(NonCancellable) { answer.join() }
+            throw exception
+        }.getOrThrow()
     }
 }
 
 private inline fun <reified T> encodeObject(value: T): JsonObject = json.encodeToJsonElement(value).jsonObject
 
+// The serializer of a JsonElement rounds a decimal to a Double, so the app's values bypass it.
+
+private fun encodeQuery(query: Query): JsonObject = JsonObject(encodeObject(query) + ("parameters" to JsonObject(query.parameters)))
+
 internal fun JsonObjectBuilder.putOperations(operations: Array<out Operation>) {
-    put("operations", json.encodeToJsonElement(operations.map { it.encoded }))
+    put("operations", JsonArray(operations.map { it.encoded }))
 }
 
 /** The binding would replace half a surrogate pair, such as that of a truncated emoji, with U+FFFD. */

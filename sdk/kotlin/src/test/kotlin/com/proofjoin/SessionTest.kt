@@ -1,26 +1,36 @@
 package com.proofjoin
 
 import com.proofjoin.example.showTopic
+import kotlinx.coroutines.CompletableDeferred
 import kotlinx.coroutines.CoroutineScope
+import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.cancelAndJoin
 import kotlinx.coroutines.channels.Channel
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withTimeout
 import kotlinx.serialization.Serializable
+import kotlinx.serialization.json.Json
+import kotlinx.serialization.json.JsonObject
 import kotlinx.serialization.json.buildJsonObject
+import kotlinx.serialization.json.jsonArray
 import kotlinx.serialization.json.put
 import okhttp3.Interceptor
 import okhttp3.OkHttpClient
+import okhttp3.Protocol
 import okhttp3.ResponseBody.Companion.toResponseBody
 import org.junit.jupiter.api.AfterAll
 import org.junit.jupiter.api.TestInstance
 import org.junit.jupiter.api.io.TempDir
 import java.io.File
 import java.io.IOException
+import java.net.InetAddress
+import java.net.ServerSocket
 import java.nio.file.Files
 import java.security.KeyPairGenerator
 import java.security.spec.ECGenParameterSpec
 import java.util.concurrent.ConcurrentHashMap
+import java.util.concurrent.CountDownLatch
 import kotlin.test.Test
 import kotlin.test.assertContains
 import kotlin.test.assertEquals
@@ -145,6 +155,58 @@ class SessionTest {
             assertEquals(listOf(unknown.writeId), it.listUnresolved())
             assertEquals(unknown.writeId, it.resolve(unknown.writeId).writeId)
         }
+    }
+
+    @Test
+    fun `a canceled write is listed until it is resolved, whenever its receipt arrives`() = runTest {
+        for (isReceiptFirst in listOf(false, true)) {
+            val (hasResponse, mayRespond) = CompletableDeferred<Unit>() to CountDownLatch(1)
+            val holdsReceipts = intercept { chain ->
+                chain.proceed(chain.request()).also {
+                    if (chain.request().url.encodedPath == "/v1/write") {
+                        hasResponse.complete(Unit)
+                        mayRespond.await()
+                    }
+                }
+            }
+            Session(cluster.json, options = Options(timeoutMs = 60_000), httpClient = holdsReceipts).use {
+                val write = launch { it.write(cluster.adminKey, Social.likePost("admin", "canceled")) }
+                hasResponse.await()
+                if (!isReceiptFirst) write.cancelAndJoin()
+                mayRespond.countDown()
+                // This blocks the thread of the write's coroutine, so the receipt arrives before that can return it.
+                Thread.sleep(500)
+                write.cancelAndJoin()
+                val writeId = it.listUnresolved().single()
+                assertEquals(writeId, it.resolve(writeId).writeId)
+                assertEquals(emptyList(), it.listUnresolved())
+            }
+        }
+    }
+
+    @Test
+    fun `a call leaves a silent HTTP2 connection`() = runTest {
+        val client = OkHttpClient.Builder().protocols(listOf(Protocol.H2_PRIOR_KNOWLEDGE)).build()
+        ServerSocket(0, 16, InetAddress.getLoopbackAddress()).use { server ->
+            val options = Options(endpoints = listOf("http://127.0.0.1:${server.localPort}"), timeoutMs = 18_000, trustWallClock = true)
+            Session(cluster.json, options = options, httpClient = client).use {
+                val read = launch(start = CoroutineStart.UNDISPATCHED) { runCatching { it.readFeed(FeedQuery(topic = "a")) } }
+                // The call ends before a ping could close the first connection, so only the transport can open a second one.
+                server.soTimeout = 30_000
+                server.accept().use { server.accept().close() }
+                read.cancelAndJoin()
+            }
+        }
+    }
+
+    @Test
+    fun `a long decimal is not rounded`() = runTest {
+        val decimals = Json.parseToJsonElement("[0.12345678901234567890123]")
+        val arguments = buildJsonObject { putOperations(arrayOf(Operation.put("notes", JsonObject(mapOf("data" to decimals))))) }
+        assertContains(arguments.toString(), "0.12345678901234567890123")
+        val query = Query("""{"collection": "posts", "where": [{"field": "id", "parameter": "id"}]}""")
+        session.write(cluster.adminKey, Social.putPost("0.12345678901234567890123", "admin", "decimal", "found"))
+        assertEquals("found", session.query(query.bind("id", decimals.jsonArray[0])).decodeRows<PostRow?>()?.text)
     }
 
     @Test

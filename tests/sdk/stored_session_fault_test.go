@@ -1,0 +1,127 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+)
+
+// hookedStorage calls beforeSave at the start of each Save, and fails with its error.
+type hookedStorage struct {
+	*memoryStorage
+	beforeSave func(name string) error
+}
+
+func (s *hookedStorage) Save(name string, data []byte) error {
+	if err := s.beforeSave(name); err != nil {
+		return err
+	}
+	return s.memoryStorage.Save(name, data)
+}
+
+func TestPagesThatFillTheStorageAreDeletedForOtherRecords(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		memory := newMemoryStorage()
+		session := cluster.startApp(&hookedStorage{memory, func(string) error {
+			if page, _ := memory.Load("page-0"); page != nil {
+				return errDiskFull
+			}
+			return nil
+		}}, proofjoin.Options{})
+		requireName(t, session, "")
+		outbox := getOutbox(t, session)
+		enqueue(t, outbox, "a", putProfile("ada", "Ada"))
+		requireName(t, session, "")
+		requireOutcomes(t, outbox, cluster.admin, "a  0")
+		requireName(t, session, "Ada")
+	})
+}
+
+func TestDirectoryStorageLeavesNoTemporaryFile(t *testing.T) {
+	if _, err := os.Stat("/dev/full"); err != nil {
+		t.Skip(err)
+	}
+	directory := t.TempDir()
+	storage, err := proofjoin.OpenDirectoryStorage(directory)
+	requireSuccess(t, err)
+	defer storage.Close()
+	requireSuccess(t, os.Symlink("/dev/full", filepath.Join(directory, "failed.tmp")))
+	if err := storage.Save("failed", []byte("data")); err == nil {
+		t.Error("Save succeeded, expected a full disk")
+	}
+	requireSuccess(t, os.WriteFile(filepath.Join(directory, "killed.tmp"), []byte("data"), 0o600))
+	requireSuccess(t, storage.Delete("killed"))
+	if paths, err := filepath.Glob(filepath.Join(directory, "*.tmp")); err != nil || len(paths) > 0 {
+		t.Errorf("the temporary files are %q with error %v, expected none", paths, err)
+	}
+}
+
+// Not in simulated time, which stands still while a goroutine waits for the storage's mutex.
+func TestAnswerIsNotDeliveredBelowAReceiptThatOvertookItsSaving(t *testing.T) {
+	t.Parallel()
+	cluster := startFakeCluster(t)
+	storage := &hookedStorage{newMemoryStorage(), func(string) error { return nil }}
+	session := cluster.startApp(storage, proofjoin.Options{Timeout: time.Minute, MaxAge: time.Minute})
+	isSaving := make(chan struct{})
+	cluster.interceptWrites(func(request exchange) ([]byte, error) {
+		<-isSaving
+		return cluster.serve(request)
+	})
+	waitForReceipt := sync.OnceFunc(func() {
+		height := session.Height()
+		for close(isSaving); session.Height() == height; {
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	storage.beforeSave = func(name string) error {
+		if strings.HasPrefix(name, "page-") {
+			waitForReceipt()
+		}
+		return nil
+	}
+	pending, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+	requireSuccess(t, err)
+	requireName(t, session, "Ada")
+	_, err = pending.Wait(t.Context())
+	requireSuccess(t, err)
+}
+
+func TestWriteWhoseCallerGaveUpStaysUnresolvedUntilACallReturnsItsOutcome(t *testing.T) {
+	for _, isResolved := range []bool{false, true} {
+		t.Run(fmt.Sprint("resolved by id: ", isResolved), func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				storage := newMemoryStorage()
+				session := cluster.startApp(storage, proofjoin.Options{})
+				pending, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+				requireSuccess(t, err)
+				canceled, cancel := context.WithCancel(t.Context())
+				cancel()
+				_, err = pending.Wait(canceled)
+				requireClass(t, err, proofjoin.ErrUnknownOutcome)
+				time.Sleep(time.Second)
+				requireName(t, session, "Ada")
+				for _, current := range []*proofjoin.Session{session, cluster.startApp(storage.clone(), proofjoin.Options{})} {
+					if ids := current.ListUnresolved(); !slices.Equal(ids, []proofjoin.WriteID{pending.ID()}) {
+						t.Errorf("the unresolved writes are %v, expected %v", ids, pending.ID())
+					}
+				}
+				if isResolved {
+					_, err = session.Resolve(t.Context(), pending.ID())
+				} else {
+					_, err = pending.Wait(t.Context())
+				}
+				if ids := cluster.startApp(storage, proofjoin.Options{}).ListUnresolved(); err != nil || len(ids) > 0 {
+					t.Errorf("the unresolved writes are %v after error %v, expected neither", ids, err)
+				}
+			})
+		})
+	}
+}
