@@ -60,7 +60,7 @@ func newWitnessCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&f.endpoints, "endpoints", nil, "base URLs to follow in place of the members")
 	flags.StringVar(&f.evidencePath, "evidence", "evidence.json", "new file for the evidence of two histories")
-	flags.StringVar(&f.statePath, "state", "", "file that carries the highest certificate and the members from one run to the next")
+	flags.StringVar(&f.statePath, "state", "", "file that carries the highest certificate, the unlinked ones and the members from one run to the next")
 	flags.DurationVar(&f.interval, "interval", time.Second, "time between two requests for a replica's certificate")
 	flags.BoolVar(&f.isOnce, "once", false, "compare once, and fail unless every replica answers and all certificates are linked")
 	return command

@@ -69,7 +69,7 @@ func (w *witnessRunner) waitForProgress() {
 		if err != nil {
 			return err
 		}
-		highest, err := trust.DecodeCertificate(state.Certificates[0])
+		highest, err := trust.DecodeCertificate(state.Certificates[len(state.Certificates)-1])
 		if err == nil && highest.Header.Height < w.f.session.Height() {
 			err = fmt.Errorf("its height is %d, expected at least %d", highest.Header.Height, w.f.session.Height())
 		}

@@ -57,7 +57,12 @@ type entry struct {
 	source string
 	// remainingAttemptCount is 0 once the pair of this entry and the previous one is linked, or has been reported as a Gap.
 	remainingAttemptCount int
+	// isSettled means that this pair is linked, or has been reported as a Gap that no response can close.
+	isSettled bool
 }
+
+// permanentGapError is the cause of a Gap that follows from the headers themselves, and not from a replica's response.
+type permanentGapError struct{ error }
 
 // Witness holds certificates in the order of their heights, and links each to the previous one by the headers between them.
 // Descent is transitive, so if all neighbors are linked, all certificates are of one history. It is not safe for concurrent use.
@@ -78,26 +83,43 @@ func New(post PostFunc, endpoints []string, epochs *trust.EpochChain, attemptCou
 	return &Witness{post: post, endpoints: endpoints, attemptCount: attemptCount, epochs: epochs, lastHeaders: map[string]certificate.Header{}}
 }
 
-// SaveState returns what LoadState needs to continue: the highest certificate with its transitions, and the endpoints of new members.
-// It is nil without a certificate.
+// SaveState returns what LoadState needs to continue: certificates with their transitions, and the endpoints of new members.
+// It is nil without a certificate. A certificate is omitted only if a saved one descends from it, or if its Gap has been reported
+// and no later run can close it, because it may be the only proof of a history.
 func (w *Witness) SaveState() *File {
 	if len(w.entries) == 0 {
 		return nil
 	}
-	return &File{*trust.NewEvidence(w.epochs, w.entries[len(w.entries)-1].Certificate), w.listLearnedEndpoints()}
+	highest := w.entries[len(w.entries)-1].Certificate
+	var saved []*certificate.Certificate
+	for index, higher := range w.entries[1:] {
+		lower := w.entries[index].Certificate
+		if higher.remainingAttemptCount > 0 || !higher.isSettled && isWithinRetention(lower, highest) {
+			saved = append(saved, lower)
+		}
+	}
+	return &File{*trust.NewEvidence(w.epochs, append(saved, highest)...), w.listLearnedEndpoints()}
 }
 
-// LoadState verifies a result of SaveState, and adds its certificate. It must precede AddCertificate and Poll.
+// isWithinRetention reports whether a replica at the height of higher can have all headers down to that of lower.
+func isWithinRetention(lower, higher *certificate.Certificate) bool {
+	return higher.Header.Height-lower.Header.Height <= api.RetainedHeaderCount
+}
+
+// LoadState verifies a result of SaveState, and adds its certificates. It must precede AddCertificate and Poll.
 func (w *Witness) LoadState(state *File) error {
-	if len(state.Certificates) != 1 {
-		return fmt.Errorf("the certificate count is %d, expected 1", len(state.Certificates))
+	if len(state.Certificates) == 0 || len(state.Headers) > 0 {
+		return fmt.Errorf("it has %d certificates and %d headers, expected a state file with certificates and no header", len(state.Certificates), len(state.Headers))
 	}
 	certificates, err := state.VerifyCertificates(w.epochs)
-	if err == nil {
-		w.insertCertificate(certificates[0], "")
-		w.addLearnedEndpoints(state.Endpoints)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, verified := range certificates {
+		w.insertCertificate(verified, "")
+	}
+	w.addLearnedEndpoints(state.Endpoints)
+	return nil
 }
 
 // AddCertificate verifies the certificate of a result, which the next Poll compares.
@@ -137,8 +159,9 @@ func (w *Witness) Poll(ctx context.Context) (*Report, error) {
 		case errors.Is(err, trust.ErrConflict):
 			return nil, err
 		case err == nil:
-			higher.remainingAttemptCount = 0
+			higher.remainingAttemptCount, higher.isSettled = 0, true
 		case higher.remainingAttemptCount == 0 || index <= excessCount:
+			_, higher.isSettled = errors.AsType[permanentGapError](err)
 			report.Gaps = append(report.Gaps, Gap{lower.Header.Height, higher.Header.Height, err})
 		}
 	}
@@ -218,9 +241,9 @@ func (w *Witness) searchHeight(height uint64) int {
 func (w *Witness) insertCertificate(verified *certificate.Certificate, source string) {
 	index := w.searchHeight(verified.Header.Height)
 	if index < len(w.entries) {
-		w.entries[index].remainingAttemptCount = w.attemptCount
+		w.entries[index].remainingAttemptCount, w.entries[index].isSettled = w.attemptCount, false
 	}
-	w.entries = slices.Insert(w.entries, index, entry{verified, source, w.attemptCount})
+	w.entries = slices.Insert(w.entries, index, entry{Certificate: verified, source: source, remainingAttemptCount: w.attemptCount})
 }
 
 // selectSources returns preferred if it is available, and then random others, so that no set of replicas can always withhold the headers.
@@ -245,9 +268,9 @@ func (w *Witness) linkCertificates(ctx context.Context, lower, higher *certifica
 		case branch.HasParent(&lower.Header):
 			return nil
 		case lowest.PreviousHash == certificate.Hash{}:
-			return fmt.Errorf("height %d follows no header, as after a restore", lowest.Height)
-		case higher.Header.Height-lower.Header.Height > api.RetainedHeaderCount:
-			return fmt.Errorf("they are over %d heights apart, as after a restore or a long outage", api.RetainedHeaderCount)
+			return permanentGapError{fmt.Errorf("height %d follows no header, as after a restore", lowest.Height)}
+		case !isWithinRetention(lower, higher):
+			return permanentGapError{fmt.Errorf("they are over %d heights apart, as after a restore or a long outage", api.RetainedHeaderCount)}
 		case len(sources) == 0:
 			return cmp.Or(fetchErr, errors.New("no replica is available"))
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/tool/witness"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
@@ -299,4 +300,76 @@ func TestSavedStateAndGivenCertificateAreCompared(t *testing.T) {
 	}
 	requireSuccess(t, given.AddCertificate(t.Context(), valid))
 	requireFork(t, given, h, "than that of height 14")
+}
+
+// restartWitness returns a witness of replica with the saved state of earlier.
+func restartWitness(t *testing.T, earlier *witness.Witness, attemptCount int, replica *mockReplica) *witness.Witness {
+	t.Helper()
+	restarted := newWitness(attemptCount, replica)
+	requireSuccess(t, restarted.LoadState(earlier.SaveState()))
+	return restarted
+}
+
+func TestSavedStateKeepsACertificateUntilItIsLinked(t *testing.T) {
+	t.Parallel()
+	// With 3 attempts, each run ends before it has reported the gap.
+	for attemptCount, expectedGapCount := range map[int]int{1: 1, 3: 0} {
+		h := newHistory(t, 10)
+		follower := newWitness(1, &mockReplica{history: h.fork().addBlocks(5)})
+		requireGapCount(t, follower, 0)
+		for range 3 {
+			follower = restartWitness(t, follower, attemptCount, &mockReplica{history: h.addBlocks(20), forgottenCount: 20})
+			requireGapCount(t, follower, expectedGapCount)
+		}
+		requireFork(t, restartWitness(t, follower, 1, &mockReplica{history: h}), h, "than that of height 15")
+	}
+}
+
+func TestSavedStateDropsACertificateOnceItIsLinkedOrItsPermanentGapIsReported(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		advance          func(replica *mockReplica)
+		expectedGapCount int
+	}{
+		"the headers return": {func(replica *mockReplica) { replica.forgottenCount = 0 }, 0},
+		"the retention ends": {func(replica *mockReplica) { replica.addBlocks(api.RetainedHeaderCount) }, 1},
+		"a restore":          {func(replica *mockReplica) { replica.restore(restoreHeight).addBlocks(1) }, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replica := &mockReplica{history: newHistory(t, 10), forgottenCount: 20}
+			follower := newWitness(1, replica)
+			requireGapCount(t, follower, 0)
+			replica.addBlocks(20)
+			requireGapCount(t, follower, 1)
+			testCase.advance(replica)
+			follower = restartWitness(t, follower, 1, replica)
+			requireGapCount(t, follower, testCase.expectedGapCount)
+			if count := len(follower.SaveState().Certificates); count != 1 {
+				t.Errorf("the state has %d certificates, expected 1", count)
+			}
+		})
+	}
+}
+
+// An honest restore has the same certificates and headers. See journal/unfixable-limits.md.
+func TestKnownIssueForkThatPosesAsARestoreIsOnlyAGap(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t, 10)
+	other := h.fork().restore(restoreHeight).addBlocks(5)
+	requireGapCount(t, newWitness(1, &mockReplica{history: h.addBlocks(5)}, &mockReplica{history: other}), 1)
+}
+
+func TestStateFileOfRelease39b53940IsLoaded(t *testing.T) {
+	t.Parallel()
+	cluster, err := manifest.Load("testdata/39b53940/cluster.json")
+	requireSuccess(t, err)
+	signers, err := cluster.NewSignerSet()
+	requireSuccess(t, err)
+	state, err := witness.ReadFile("testdata/39b53940/witness.json")
+	requireSuccess(t, err)
+	follower := witness.New(nil, nil, trust.NewEpochChain(cluster.ClusterID, signers), 1)
+	requireSuccess(t, follower.LoadState(state))
+	if saved := follower.SaveState().Certificates; len(saved) != 1 || saved[0] != state.Certificates[0] {
+		t.Errorf("the saved certificates are %v, expected %v", saved, state.Certificates)
+	}
 }
