@@ -33,8 +33,8 @@ func ParseKey(data []byte) (*Key, error) { return manifest.ParseKey(data) }
 // NewSignerKey returns a key for account whose private half stays in signer, such as secure hardware or a key service.
 // signer has an Ed25519 or a P-256 key, and gets the whole message if it is a crypto.MessageSigner.
 //
-// The session's next write waits for signer, and its reads do not. Sessions and outboxes may call it concurrently. If it
-// fails, or returns an invalid signature, the write fails with ErrSignerFailed and nothing is sent.
+// The session's next write waits for signer, and its reads do not. A call that ends meanwhile discards the late signature, so
+// signer may be called concurrently. If it fails, or returns an invalid signature, the write fails with ErrSignerFailed and nothing is sent.
 func NewSignerKey(account string, signer crypto.Signer) (*Key, error) {
 	if signer == nil {
 		return nil, fmt.Errorf("%w: signer is nil", ErrInvalidRequest)
@@ -56,16 +56,37 @@ func validateKey(key *Key) error {
 	return nil
 }
 
-// signWithKey fails if ctx ends meanwhile, because a signer can wait for the user.
-func (c *Client) signWithKey(ctx context.Context, key *Key, unsigned *write.Write) (*write.Signed, error) {
-	signed, err := manifest.SignWrite(key, unsigned, c.trust.ClusterID[:])
+// signWithKey fails once ctx has ended, because a signer can wait for the user or for a service.
+func (c *Client) signWithKey(ctx context.Context, key *Key, unsigned *write.Write) (signed *write.Signed, err error) {
+	if key.PrivateKey != nil {
+		signed, err = manifest.SignWrite(key, unsigned, c.trust.ClusterID[:])
+	} else if ctx.Err() == nil {
+		signed, err = c.waitForSigner(ctx, key, *unsigned)
+	}
 	switch {
 	case errors.Is(err, ErrSignerFailed):
 		return nil, err
-	case err != nil:
-		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	case ctx.Err() != nil:
 		return nil, fmt.Errorf("%w: the call ended before the write was signed (%w)", ErrUnavailable, ctx.Err())
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	return signed, nil
+}
+
+// waitForSigner leaves the signer running if ctx ends first.
+func (c *Client) waitForSigner(ctx context.Context, key *Key, unsigned write.Write) (*write.Signed, error) {
+	var signed *write.Signed
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		signed, err = manifest.SignWrite(key, &unsigned, c.trust.ClusterID[:])
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return signed, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

@@ -60,6 +60,9 @@ func (s *Session) signPrefix(ctx context.Context, key *Key, signingTime time.Dur
 	if err = cmp.Or(err, s.client.trust.CheckConflict()); err != nil {
 		return nil, err
 	}
+	// A later signature is of an expired write.
+	ctx, cancel := context.WithTimeout(ctx, s.client.options.WriteLifetime)
+	defer cancel()
 	start := time.Now()
 	for index, operations := range writes {
 		if index > 0 && time.Since(start) > signingTime {

@@ -21,8 +21,9 @@ type Session struct {
 	client *Client
 	maxAge atomic.Int64
 	height trust.SessionHeight
-	// signingMutex orders the signing of writes. It is separate from mutex, because a signer can wait for the user.
-	signingMutex sync.Mutex
+	// signingLock has capacity 1, and orders the signing of writes. A signer can wait for the user, so this is separate from
+	// mutex, and its wait can be canceled.
+	signingLock chan struct{}
 	// mutex guards unresolved.
 	mutex      sync.Mutex
 	unresolved unresolvedWrites
@@ -34,7 +35,7 @@ type Session struct {
 
 // NewSession returns a session that has seen no root.
 func (c *Client) NewSession() *Session {
-	session := &Session{client: c}
+	session := &Session{client: c, signingLock: make(chan struct{}, 1)}
 	session.SetMaxAge(c.options.MaxAge)
 	return session
 }

@@ -156,8 +156,12 @@ func (c *Client) chooseExpiry(ctx context.Context) (int64, error) {
 
 // signWrite enqueues the write, or returns the earlier write that it has to wait for.
 func (s *Session) signWrite(ctx context.Context, unsigned *write.Write, key *Key, targets []uint64) (*PendingWrite, *writeRecord, error) {
-	s.signingMutex.Lock()
-	defer s.signingMutex.Unlock()
+	select {
+	case s.signingLock <- struct{}{}:
+		defer func() { <-s.signingLock }()
+	case <-ctx.Done():
+		return nil, nil, fmt.Errorf("%w: the call ended while an earlier write of the session was signed (%w)", ErrUnavailable, ctx.Err())
+	}
 	if blocker, err := s.setSupersedes(unsigned); blocker != nil || err != nil {
 		return nil, blocker, err
 	}

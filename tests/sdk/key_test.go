@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"context"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -105,9 +106,38 @@ func TestFailedOrLateSignerSendsNothing(t *testing.T) {
 			_, err := session.Write(t.Context(), newSignerKey(t, &callbackSigner{backend.publicKey, test.signMessage}), putProfile("ada", ""))
 			requireClass(t, err, test.expected)
 		}
+		time.Sleep(proofjoin.DefaultTimeout) // The late signature arrives.
 		if count := cluster.countRequests(api.WritePath); count > 0 || len(session.ListUnresolved()) > 0 {
 			t.Errorf("the client sent %d writes and has %v unresolved, expected none", count, session.ListUnresolved())
 		}
+	})
+}
+
+func TestSignerThatNeverAnswersHoldsNoCallBeyondItsTimeout(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		signer := wrapSigner(generateECDSAKey(t, elliptic.P256()))
+		signer.signMessage = func([]byte, crypto.SignerOpts) ([]byte, error) { return nil, sleep(t.Context(), time.Hour) }
+		key, session := newSignerKey(t, signer), cluster.startApp(newMemoryStorage(), proofjoin.Options{})
+		outbox, err := session.GetOutbox("ada")
+		requireSuccess(t, err)
+		enqueue(t, outbox, "a", putProfile("ada", "Ada"))
+		requireTimeout := func(timeout time.Duration, call func() error) {
+			start := time.Now()
+			if err := call(); !errors.Is(err, proofjoin.ErrUnavailable) || time.Since(start) > timeout {
+				t.Errorf("the error is %v after %v of simulated time, expected a timeout within %v", err, time.Since(start), timeout)
+			}
+		}
+		writeWithin := func(timeout time.Duration, key *proofjoin.Key) {
+			requireTimeout(timeout, func() error {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				_, err := session.Write(ctx, key, putProfile(key.Account, ""))
+				return err
+			})
+		}
+		time.AfterFunc(time.Second, func() { writeWithin(time.Second, cluster.admin) })
+		writeWithin(proofjoin.DefaultTimeout, key)
+		requireTimeout(proofjoin.DefaultWriteLifetime+time.Second, func() error { return outbox.Flush(t.Context(), key, nil) })
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,11 +57,14 @@ func TestCancelStopsTheAttemptsOfARunningFlush(t *testing.T) {
 func TestEntryThatIsCanceledDuringASignatureIsNotSent(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		signer := wrapSigner(generateECDSAKey(t, elliptic.P256()))
-		signMessage, key, signatureCount := signer.signMessage, newSignerKey(t, signer), 0
+		signMessage, key := signer.signMessage, newSignerKey(t, signer)
+		var signatureCount atomic.Int32
 		outbox := cluster.openAccountOutbox(newMemoryStorage(), key, 0)
 		signer.signMessage = func(message []byte, options crypto.SignerOpts) ([]byte, error) {
-			if signatureCount++; signatureCount == 2 {
-				requireSuccess(t, outbox.Cancel(3))
+			if signatureCount.Add(1) == 2 {
+				if err := outbox.Cancel(3); err != nil {
+					t.Error(err)
+				}
 			}
 			return signMessage(message, options)
 		}
