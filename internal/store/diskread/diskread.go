@@ -2,6 +2,7 @@
 package diskread
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"syscall"
@@ -12,6 +13,8 @@ import (
 const (
 	attemptCount = 7
 	firstDelay   = 100 * time.Millisecond
+	// RetryDuration exceeds the sum of the delays.
+	RetryDuration = firstDelay << (attemptCount - 1)
 )
 
 // ErrUnreadable means that a read keeps failing. The data may still be intact, so the caller keeps it until
@@ -27,15 +30,22 @@ func IsMediaError(err error) bool {
 
 // Retry calls read until it returns nil or an error other than a media error. If all attempts fail, the
 // result wraps ErrUnreadable and the last error. read must only open and read files.
-func Retry(read func() error) error {
+func Retry(read func() error) error { return RetryContext(context.Background(), read) }
+
+// RetryContext is Retry that makes no attempt but the first once ctx has ended.
+func RetryContext(ctx context.Context, read func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := read()
 		if !IsMediaError(err) {
 			return err
 		}
-		if attempt == attemptCount {
-			return fmt.Errorf("%w in %d attempts: %w", ErrUnreadable, attemptCount, err)
+		if attempt < attemptCount {
+			select {
+			case <-time.After(firstDelay << (attempt - 1)):
+				continue
+			case <-ctx.Done():
+			}
 		}
-		time.Sleep(firstDelay << (attempt - 1))
+		return fmt.Errorf("%w in %d attempts: %w", ErrUnreadable, attempt, err)
 	}
 }

@@ -1,6 +1,7 @@
 package nodestore
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -186,7 +187,10 @@ func (c *cleaner) runSweep(ctx context.Context, tags uint64, isSelected func(*no
 	var position sweep
 	var err, damage error
 	for isFinished := tags == 0; !isFinished && err == nil; err = cmp.Or(err, ctx.Err()) {
-		isFinished, err = c.runStep(&position, tags, isSelected)
+		var skipped []skippedLeaf
+		if isFinished, skipped, err = c.runStep(&position, tags, isSelected); err == nil {
+			err = c.recoverLeaves(ctx, skipped)
+		}
 		if errors.Is(err, engine.ErrUnrepaired) {
 			damage, err = err, nil
 		}
@@ -194,13 +198,14 @@ func (c *cleaner) runSweep(ctx context.Context, tags uint64, isSelected func(*no
 	return cmp.Or(err, damage)
 }
 
-func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(*node.Stub) bool) (isFinished bool, err error) {
+// runStep rewrites the next selected leaves, and returns those that it has skipped after damage.
+func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(*node.Stub) bool) (isFinished bool, skipped []skippedLeaf, err error) {
 	c.stepMutex.Lock()
 	defer c.stepMutex.Unlock()
 	s := c.store
 	latest, pin, err := s.pinLatest()
 	if err != nil {
-		return false, err
+		return false, nil, err
 	}
 	defer pin.Release()
 	var updates []leafUpdate
@@ -213,9 +218,18 @@ func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(*node.St
 		return byteCount < maxStepBytes
 	})
 	err = s.writeRecords(updates, s.coldStream)
-	s.applyUpdates(updates)
+	for _, update := range updates {
+		if update.location == 0 {
+			skipped = append(skipped, skippedLeaf{update.tree, bytes.Clone(update.stub.GetLabel().Key), update.stub.GetLocation()})
+		}
+	}
+	c.applyUpdates(updates)
+	return isFinished, skipped, err
+}
+
+func (c *cleaner) applyUpdates(updates []leafUpdate) {
+	c.store.applyUpdates(updates)
 	for _, update := range updates {
 		c.cleanedBytes.Add(int64(update.location.GetLength()))
 	}
-	return isFinished, err
 }

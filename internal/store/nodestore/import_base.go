@@ -97,16 +97,25 @@ type differingSubtree struct {
 }
 
 // narrowDifference removes from the request of d what b has: whole partitions, then the groups of leaves and the leaves that
-// are in the listings of source, then single entries.
+// are in the listings of source, then single entries. Each listing has at most transfer.MaxListedCount subtrees, unless source
+// has much smaller leaves than the author of the manifest.
 func (b *importBase) narrowDifference(d *chunkDifference, source ChunkSource) error {
 	differing, err := b.comparePartitions(d)
-	for _, maxLeafCount := range []byte{listedGroupLeafCount, 1} {
-		if err == nil && slices.ContainsFunc(differing, func(subtree differingSubtree) bool { return len(subtree.own) > 0 }) {
-			differing, err = d.compareListing(source, differing, maxLeafCount)
-		}
-	}
 	if err != nil {
 		return err
+	}
+	maxParentLeafCount := maxPartitionStubCount
+	for _, maxLeafCount := range []int{listedGroupLeafCount, 1} {
+		var children []differingSubtree
+		for parents := range slices.Chunk(differing, transfer.MaxListedCount/maxParentLeafCount) {
+			if slices.ContainsFunc(parents, func(subtree differingSubtree) bool { return len(subtree.own) > 0 }) {
+				if parents, err = d.compareListing(source, parents, byte(maxLeafCount)); err != nil {
+					return err
+				}
+			}
+			children = append(children, parents...)
+		}
+		differing, maxParentLeafCount = children, maxLeafCount
 	}
 	d.request.Ranges = listRanges(differing)
 	slices.SortFunc(d.keptLeaves, func(a, b indexlog.Leaf) int { return bytes.Compare(a.ID, b.ID) })
@@ -122,7 +131,7 @@ func (b *importBase) narrowDifference(d *chunkDifference, source ChunkSource) er
 
 func listRanges(differing []differingSubtree) (ranges []transfer.IDRange) {
 	for _, subtree := range differing {
-		if !subtree.followsPrevious {
+		if !subtree.followsPrevious || len(ranges) == 0 {
 			ranges = append(ranges, transfer.IDRange{FirstID: subtree.id})
 		}
 		ranges[len(ranges)-1].LastID = subtree.id

@@ -38,7 +38,8 @@ type Importer struct {
 	mutex sync.Mutex
 	// results has the partitions of each of plans, or nil.
 	results [][]*indexlog.Partition
-	// needsWholeChunk is set for a plan whose narrowed request has failed, which a collision of fingerprints can cause, and for schemaChunks.
+	// needsWholeChunk is set for a plan whose listing or narrowed request was invalid, which an overlong listing or a collision of
+	// fingerprints can cause, and for schemaChunks.
 	needsWholeChunk []bool
 	// storedCount counts the results, and savedCount those of the last SaveProgress.
 	storedCount, savedCount int
@@ -136,6 +137,16 @@ func (i *Importer) fetchMissingChunk(index int, source ChunkSource) error {
 	if isStored {
 		return nil
 	}
+	err := i.fetchDifference(index, source, isNarrowed)
+	if errors.Is(err, engine.ErrInvalidChunk) {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		i.needsWholeChunk[index] = true
+	}
+	return err
+}
+
+func (i *Importer) fetchDifference(index int, source ChunkSource, isNarrowed bool) (err error) {
 	difference := newChunkDifference(&i.plans[index])
 	if isNarrowed {
 		if err := i.base.narrowDifference(difference, source); err != nil {
@@ -144,18 +155,11 @@ func (i *Importer) fetchMissingChunk(index int, source ChunkSource) error {
 	}
 	chunk := transfer.GetEmptyChunk()
 	if len(difference.request.Ranges) > 0 {
-		var err error
 		if chunk, err = source.FetchChunk(difference.request.Encode()); err != nil {
 			return err
 		}
 	}
-	err := i.storeChunk(index, difference, chunk)
-	if errors.Is(err, engine.ErrInvalidChunk) {
-		i.mutex.Lock()
-		defer i.mutex.Unlock()
-		i.needsWholeChunk[index] = true
-	}
-	return err
+	return i.storeChunk(index, difference, chunk)
 }
 
 func (i *Importer) storeChunk(index int, difference *chunkDifference, chunk []byte) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/storetest"
+	"github.com/proofjoin/proofjoin/internal/store/transfer"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -261,4 +262,36 @@ func TestPurgeErasesAnEntryWhoseDeletionAnImportSkipped(t *testing.T) {
 	if !hadSecret || hasSecret() {
 		t.Errorf("the files have the entry before the purge: %t, and after it: %t; expected true and false", hadSecret, hasSecret())
 	}
+}
+
+func TestImportListsMoreLeavesThanOneResponseHolds(t *testing.T) {
+	t.Parallel()
+	expected, options := newNumberModel(transfer.MaxListedCount+5000), engine.Options{FS: vfs.NewMem()}
+	requireNoError(t, loadStore(t, options, expected).Close())
+	for number := 0; number < len(expected[1]); number += 16 {
+		expected[1][string(getNumberKey(number))] = trie.NewValue([]byte("new"))
+	}
+	view := openView(t, loadStore(t, engine.Options{FS: vfs.NewMem(), EngineLimits: newLimits(1, 100, 1, maxPartitionStubCount)}, expected))
+	importer := openImporter(t, options, view)
+	if len(importer.plans) != 1 {
+		t.Fatalf("the state has %d chunks, expected 1", len(importer.plans))
+	}
+	finishImport(t, importer, view)
+	checkDisk(t, openStore(t, options))
+}
+
+// invalidListingSource sends valid chunks.
+type invalidListingSource struct{ viewSource }
+
+func (*invalidListingSource) FetchListing([]byte) ([]byte, error) { return []byte("invalid"), nil }
+
+func TestImportRequestsTheWholeChunkAfterAnInvalidListing(t *testing.T) {
+	t.Parallel()
+	f := newNumberedFixture(t, 300)
+	view := f.changeSource(t, 3)
+	importer, source := openImporter(t, f.options, view), &invalidListingSource{viewSource{view: view}}
+	requireErrorIs(t, importer.FetchChunk(0, source), engine.ErrInvalidChunk)
+	requireNoError(t, importer.FetchChunk(0, source))
+	finishImport(t, importer, view)
+	f.checkImported(t)
 }

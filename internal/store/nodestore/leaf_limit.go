@@ -70,9 +70,13 @@ func doubleLimit(limit node.SizeLimit) node.SizeLimit {
 func estimateIndexBytes(tree engine.TreeSize, limit node.SizeLimit) int64 {
 	// A stub with its label takes two cache lines, and an inner node one.
 	const bytesPerLeaf = 3 * node.InnerBytes
+	return estimateLeafCount(tree, limit) * int64(bytesPerLeaf)
+}
+
+func estimateLeafCount(tree engine.TreeSize, limit node.SizeLimit) int64 {
 	// A leaf is a whole subtree, so the mean one fills only half of its limit.
 	leafCount := max(2*tree.EntryCount/uint64(limit.EntryCount), 2*tree.ByteCount/uint64(limit.ByteCount))
-	return int64(min(leafCount, tree.EntryCount)) * int64(bytesPerLeaf)
+	return int64(min(leafCount, tree.EntryCount))
 }
 
 // writerSet has the writers that cut the leaves of each tree at its limit. It is immutable.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 func TestLeafLimitFollowsTheStateAndTheCache(t *testing.T) {
@@ -180,4 +181,31 @@ func TestCopiesHaveLeavesForTheirCache(t *testing.T) {
 			t.Errorf("%s: %d stubs for a small cache and %d for a large one, expected at most three quarters", name, small, large)
 		}
 	}
+}
+
+// TestLeavesThatShrankBesideUncachedOnesAreMerged shortens every other entry, each of which was too long to share a leaf.
+func TestLeavesThatShrankBesideUncachedOnesAreMerged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const entryCount = 8000
+		expected := newNumberModel(entryCount)
+		for number := 0; number < entryCount; number += 2 {
+			expected[1][string(getNumberKey(number))] = trie.NewValue(make([]byte, 2000))
+		}
+		store := loadStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: 1 << 30, EngineLimits: newLimits(64, 2000, 8, 64)}, expected)
+		batch := store.NewBatch()
+		for number := 0; number < entryCount; number += 2 {
+			value := trie.NewValue([]byte("short"))
+			expected[1][string(getNumberKey(number))] = value
+			batch.Tree("counted", trie.Counted).Put(getNumberKey(number), value)
+		}
+		snapshot, err := batch.Commit()
+		requireNoError(t, err)
+		requireNoError(t, store.Checkpoint(snapshot, nil))
+		settleBackgroundWork(t, store)
+		if actual := store.cache.stubCount.Load(); actual > entryCount/16 {
+			t.Errorf("%d entries have %d leaves, expected at most %d", entryCount, actual, entryCount/16)
+		}
+		newGenerator(1).checkWritable(t, store, expected)
+		checkAccounting(t, store)
+	})
 }

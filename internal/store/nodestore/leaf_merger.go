@@ -2,27 +2,33 @@ package nodestore
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sort"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // leafMerger shrinks indexes whose leaves were cut at a lower limit than the present one, because the state has grown, the cache
-// has shrunk, or a Loader has written them. It replaces each largest subtree of an index that is within the limit by one stub.
+// has shrunk, or a Loader has written them, and indexes whose leaves have shrunk, since a commit joins only cached ones. It replaces
+// each largest subtree of an index that is within the limit by one stub.
 //
 // That changes no hash, so a checkpoint may keep the old stubs until their segments are cleaned. It runs as a part of the cleaner,
 // and cleaner.runLock guards its fields.
 type leafMerger struct {
 	store    *Store
 	position sweep
-	// writers has the limits of the sweep, and isFinished means that the sweep has ended.
+	// writers has the limits of the sweep, and isFinished means that a sweep with those has ended.
 	writers    *writerSet
 	isFinished bool
+	// hasShrunkLeaves keeps a sweep running to its end. minStubRatio is the least result of measureStubRatio since the last one ended.
+	hasShrunkLeaves bool
+	minStubRatio    float64
 }
 
 // leafMerge is a subtree of an index, and the leaf that replaces it.
@@ -33,34 +39,51 @@ type leafMerge struct {
 	content node.StubContent
 }
 
-// mergeIfNeeded makes one step if the indexes exceed their share of the cache, and then wakes the cleaner for the next.
+// measureStubRatio returns the number of leaves over that which their limits would give, and at least 1. A few cost nothing.
+func (m *leafMerger) measureStubRatio() float64 {
+	s := m.store
+	expectedCount := int64(maxPartitionStubCount)
+	for _, tree := range s.Latest().ListTrees() {
+		expectedCount += estimateLeafCount(tree, s.limits.getLeafLimit(m.writers.raised, tree.Name))
+	}
+	return max(float64(s.cache.stubCount.Load())/float64(expectedCount), 1)
+}
+
+// mergeIfNeeded makes one step, and then wakes the cleaner for the next, if the indexes exceed their share of the cache after a limit
+// was raised, or if the mean leaf has halved since the last sweep. So a state whose leaves cannot be merged costs one sweep.
 func (m *leafMerger) mergeIfNeeded(ctx context.Context) error {
 	s := m.store
-	if s.cache.getBaseIndexBytes() <= getMaxIndexBytes(s.cache.limitBytes) {
-		return nil
-	}
 	if err := s.cleaner.runLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.cleaner.runLock.Release(1)
 	if writers := s.writers.Load(); writers != m.writers {
-		*m = leafMerger{store: s, writers: writers}
+		*m = leafMerger{store: s, writers: writers, minStubRatio: 1}
+		if len(writers.raised) > 0 {
+			m.minStubRatio = m.measureStubRatio() // The leaves of a former limit are worth merging only for isOverShare.
+		}
 	}
+	ratio := m.measureStubRatio()
+	m.minStubRatio = min(m.minStubRatio, ratio)
+	m.hasShrunkLeaves = m.hasShrunkLeaves || ratio > 2*m.minStubRatio && s.limits.MaxLeafBytes > 0
+	isOverShare := !m.isFinished && len(m.writers.raised) > 0 && s.cache.getBaseIndexBytes() > getMaxIndexBytes(s.cache.limitBytes)
 	// The old records take their space until that checkpoint, which wakes the cleaner.
-	if m.isFinished || len(m.writers.raised) == 0 || s.cleaner.hasMuchWaiting() {
+	if !m.hasShrunkLeaves && !isOverShare || s.cleaner.hasMuchWaiting() {
 		return nil
 	}
 	defer s.cleaner.wake.Send()
 	position := m.position
 	isFinished, err := m.runStep(&position, m.writers.raised)
-	if err == nil {
-		m.position = position
-		m.isFinished = isFinished
+	if err != nil {
+		return err
 	}
-	return err
+	if m.position = position; isFinished {
+		*m = leafMerger{store: s, writers: m.writers, isFinished: true, minStubRatio: m.measureStubRatio()}
+	}
+	return nil
 }
 
-// runStep merges the next leaves of a sweep. It skips a subtree that a commit changes meanwhile.
+// runStep merges the next leaves of a sweep. It skips a subtree that a commit changes meanwhile, and the batch of a damaged leaf.
 func (m *leafMerger) runStep(position *sweep, limits leafLimits) (isFinished bool, err error) {
 	s := m.store
 	s.cleaner.stepMutex.Lock()
@@ -75,7 +98,7 @@ func (m *leafMerger) runStep(position *sweep, limits leafLimits) (isFinished boo
 	isFinished = position.advance(latest, allTags, func(tree *treeState, stub *node.Stub) bool {
 		if skippedCount > 0 {
 			skippedCount--
-		} else if stubs := listMergeableStubs(tree.root.Load(), stub.GetLabel(), limits[tree.name]); len(stubs) > 1 {
+		} else if stubs := listMergeableStubs(tree.root.Load(), stub.GetLabel(), s.limits.getLeafLimit(limits, tree.name)); len(stubs) > 1 {
 			merges = append(merges, leafMerge{tree: tree, stubs: stubs})
 			skippedCount = len(stubs) - 1 - slices.Index(stubs, stub)
 			byteCount += countLeafBytes(stubs)
@@ -121,7 +144,7 @@ func (m *leafMerger) writeRecords(snapshot *Snapshot, merges []leafMerge) error 
 		for count < len(merges) && merges[count].tree == merges[0].tree {
 			count++
 		}
-		if err := m.writeTreeRecords(snapshot, merges[0].tree.treeKey, merges[:count]); err != nil {
+		if err := m.writeTreeRecords(snapshot, merges[0].tree.treeKey, merges[:count]); err != nil && !errors.Is(err, engine.ErrCorrupt) {
 			return err
 		}
 		merges = merges[count:]

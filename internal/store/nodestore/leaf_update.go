@@ -1,10 +1,10 @@
 package nodestore
 
 import (
-	"context"
 	"errors"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +36,9 @@ type leafUpdate struct {
 }
 
 // writeRecords gives a location to each of updates that needs a record. After an error, some have none. It caches no leaf.
+//
+// Damage is no error, and leaves the uncached leaves of its batch without a location. A read of a bad sector can take seconds, so
+// it then reads no further required leaf; cleaner.recoverLeaves does that without a pin.
 func (s *Store) writeRecords(updates []leafUpdate, stream *segment.Stream) error {
 	var pending []*leafUpdate
 	for index := range updates {
@@ -43,47 +46,27 @@ func (s *Store) writeRecords(updates []leafUpdate, stream *segment.Stream) error
 			pending = append(pending, &updates[index])
 		}
 	}
-	ctx, cancel := s.repairer.startFetches()
-	defer cancel()
+	var hasDamage atomic.Bool
 	var group errgroup.Group
 	group.SetLimit(getBackgroundWorkerCount() + 1) // One more waits for the disk.
 	for batch := range slices.Chunk(pending, segment.MaxBatchLength) {
 		group.Go(func() error {
-			err := s.writeBatch(batch, stream)
-			if errors.Is(err, engine.ErrCorrupt) {
-				err = s.recoverBatch(ctx, batch, stream)
+			if hasDamage.Load() {
+				batch = slices.DeleteFunc(batch, func(update *leafUpdate) bool { return update.isRequired && update.stub.Subtree.Load() == 0 })
 			}
-			return err
+			if err := s.writeBatch(batch, stream); !errors.Is(err, engine.ErrCorrupt) {
+				return err
+			}
+			hasDamage.Store(true)
+			for _, update := range batch {
+				if update.location == 0 && !update.isRequired {
+					s.repairer.checkLeaf(update.tree.kind, update.stub)
+				}
+			}
+			return nil
 		})
 	}
 	return group.Wait()
-}
-
-// recoverBatch finishes a call of writeBatch that has met damage. It skips a damaged leaf that is not required, or that no peer supplies.
-func (s *Store) recoverBatch(ctx context.Context, updates []*leafUpdate, stream *segment.Stream) (damage error) {
-	writer := s.takeLeafWriter()
-	defer writer.release()
-	var allocator node.HeapAllocator
-	defer runtime.KeepAlive(&allocator)
-	for _, update := range updates {
-		if update.location != 0 {
-			continue
-		}
-		if !update.isRequired {
-			_, _ = s.repairer.readStoredLeaf(update.tree.kind, update.stub) // It reports the damage, so that the evictor need not wait for a peer.
-			continue
-		}
-		entries, err := s.repairer.recoverLeaf(ctx, update.tree, update.stub, false)
-		if err == nil {
-			update.location, err = writer.writeSubtree(stream, update.tree.name, buildSubtree(&allocator, update.tree.kind, entries))
-		}
-		if errors.Is(err, engine.ErrUnrepaired) {
-			damage = err
-		} else if err != nil {
-			return err
-		}
-	}
-	return damage
 }
 
 // getBackgroundWorkerCount returns the number of processors that a checkpoint, the evictor or the cleaner may take.

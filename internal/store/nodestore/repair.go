@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	// fetchTimeout bounds the wait for the peers, of one read or of one step of the cleaner.
+	// fetchTimeout bounds the wait for the peers, for one leaf or one piece of a partition.
 	fetchTimeout = 5 * time.Second
 	// The pause between two attempts of a fetch, and of the rewrite of a segment, doubles up to these.
 	maxFetchDelay, maxRewriteDelay = 500 * time.Millisecond, time.Minute
@@ -35,6 +36,8 @@ var errNoPeer = errors.New("the store has no peer")
 type repairer struct {
 	store *Store
 	wake  engine.Signal
+	// retryDeadline, unless nil, ends the retries of all unreadable records; see retryRead.
+	retryDeadline atomic.Pointer[time.Time]
 	// The counters of engine.Statistics.
 	damageCount, fetchCount, fetchedBytes atomic.Int64
 }
@@ -67,6 +70,8 @@ func (r *repairer) run(ctx context.Context) {
 		}
 		if retry = nil; len(r.store.space.listDamaged()) > 0 {
 			retry = time.After(delay)
+		} else {
+			r.retryDeadline.Store(nil)
 		}
 	}
 }
@@ -127,13 +132,32 @@ func (r *repairer) readStoredLeaf(kind trie.Kind, stub *node.Stub) ([]trie.Leaf,
 	return entries, err
 }
 
-// startFetches returns the context of the fetches of one operation.
-func (r *repairer) startFetches() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(r.store.background, fetchTimeout)
+// retryRead repeats read during an outage of the disk. All reads share the deadline of the first that has failed, so lasting
+// damage costs one wait, however many records it covers. A successful retry or the repair of all damage resets that deadline.
+func (r *repairer) retryRead(ctx context.Context, read func() error) error {
+	deadline := time.Now().Add(diskread.RetryDuration)
+	if !r.retryDeadline.CompareAndSwap(nil, &deadline) {
+		deadline = *cmp.Or(r.retryDeadline.Load(), &deadline)
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := diskread.RetryContext(ctx, read)
+	if err == nil {
+		r.retryDeadline.Store(nil)
+	}
+	return err
+}
+
+// checkLeaf reports the damage of the saved stub, unless its segment is marked already. It is for background work that skips a
+// batch whose read has failed with ErrCorrupt, because it holds a pin and so must not wait for a peer.
+func (r *repairer) checkLeaf(kind trie.Kind, stub *node.Stub) {
+	if !r.store.space.isDamaged(stub.GetLocation().GetSegment()) {
+		_, _ = r.readStoredLeaf(kind, stub)
+	}
 }
 
 // recoverLeaf returns the verified entries of the saved stub, from its record or else from a peer. It is for each leaf of a batch
-// whose read has failed with ErrCorrupt. If shouldRetry is set, it asks the peers until ctx ends, because they may be behind or restarting.
+// whose read has failed with ErrCorrupt. If shouldRetry is set, it asks the peers until fetchTimeout, because they may be behind or restarting.
 func (r *repairer) recoverLeaf(ctx context.Context, tree treeKey, stub *node.Stub, shouldRetry bool) (entries []trie.Leaf, err error) {
 	entries, damage := r.readStoredLeaf(tree.kind, stub)
 	if !errors.Is(damage, engine.ErrCorrupt) {
@@ -151,7 +175,7 @@ func (r *repairer) recoverLeaf(ctx context.Context, tree treeKey, stub *node.Stu
 		return entries, nil
 	}
 	if diskread.IsMediaError(damage) {
-		if damage = diskread.Retry(func() (err error) {
+		if damage = r.retryRead(ctx, func() (err error) {
 			entries, err = r.readStoredLeaf(tree.kind, stub)
 			return err
 		}); !errors.Is(damage, engine.ErrCorrupt) {
@@ -175,6 +199,8 @@ func (r *repairer) fetchSubtree(
 	if fetch == nil {
 		return nil, errNoPeer
 	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
 	accept := func(response []byte) (err error) {
 		r.fetchedBytes.Add(int64(len(response)))
 		if entries, err = decodeEntries(response, request.getMaxVersionBytes()); err != nil || request.matches(entries) {
@@ -205,10 +231,8 @@ func (r *repairer) fetchSubtree(
 // locations and deltas of its leaves, so all of those are fetched.
 func (r *repairer) replacePartition(tree treeKey, damaged *indexlog.Partition, damage error) ([]*indexlog.Partition, error) {
 	s := r.store
-	ctx, cancel := r.startFetches()
-	defer cancel()
 	request := subtreeRequest{tree, record.GetIDLabel(damaged.ID), damaged.Hash, damaged.ByteCount}
-	entries, err := r.fetchSubtree(ctx, &request, true, nil)
+	entries, err := r.fetchSubtree(s.background, &request, true, nil)
 	if err != nil {
 		return nil, wrapUnrepaired(tree, damage, err)
 	}

@@ -22,12 +22,15 @@ func (s *Store) Scrub(ctx context.Context, bytesPerSecond int64) error {
 	first := rand.IntN(len(numbers) + 1)
 	s.scrub.passBytes.Store(0)
 	for _, number := range slices.Concat(numbers[first:], numbers[:first]) {
-		err := s.segments.Scrub(number, func(byteCount int64) error {
+		err := s.segments.Scrub(ctx, number, func(byteCount int64) error {
 			s.scrub.totalBytes.Add(byteCount)
 			s.scrub.passBytes.Add(byteCount)
 			engine.Sleep(ctx, time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
 			return ctx.Err()
 		})
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		if errors.Is(err, engine.ErrCorrupt) {
 			s.repairer.reportDamage(number, err)
 		} else if err != nil {

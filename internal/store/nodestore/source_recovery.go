@@ -7,10 +7,17 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/node"
 )
 
-// loadOrRecoverBatch is loadBatch that takes the damaged leaves from peers.
+// loadOrRecoverBatch is loadBatch that takes the damaged leaves from peers. Background work, which is optional, only reports them
+// to the repairer, and gets the error.
 func (s *source) loadOrRecoverBatch(loads []leafLoad) error {
 	err := s.snapshot.recordError(s.loadBatch(loads))
 	if !errors.Is(err, engine.ErrCorrupt) {
+		return err
+	}
+	if s.purpose == backgroundRead || s.purpose == mergeRead {
+		for _, load := range loads {
+			s.snapshot.store.repairer.checkLeaf(s.tree.kind, load.stub)
+		}
 		return err
 	}
 	for index, load := range loads {
@@ -26,11 +33,9 @@ func (s *source) loadOrRecoverBatch(loads []leafLoad) error {
 
 func (s *source) recoverLoad(load leafLoad) error {
 	store := s.snapshot.store
-	ctx, cancel := store.repairer.startFetches()
-	defer cancel()
 	// A query that fails moves to another replica, but a failed block stops this one.
 	shouldRetry := s.snapshot.view == nil && (s.purpose == commitRead || s.purpose == sliceRead || s.purpose == executionRead)
-	entries, err := store.repairer.recoverLeaf(ctx, s.tree, load.stub, shouldRetry)
+	entries, err := store.repairer.recoverLeaf(store.background, s.tree, load.stub, shouldRetry)
 	if err != nil {
 		return err
 	}

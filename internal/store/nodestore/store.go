@@ -32,8 +32,11 @@ type Limits struct {
 	MergedDeltaBytes int
 }
 
+// maxPartitionStubCount is the default of Limits.PartitionStubCount, and so bounds the leaves of a subtree in a manifest.
+const maxPartitionStubCount = 1024
+
 func getLimits(options engine.Options) Limits {
-	defaults := Limits{Limits: node.GetDefaultLimits(), MaxLeafBytes: 32 << 10, PartitionStubCount: 1024, MergedDeltaBytes: 512}
+	defaults := Limits{Limits: node.GetDefaultLimits(), MaxLeafBytes: 32 << 10, PartitionStubCount: maxPartitionStubCount, MergedDeltaBytes: 512}
 	limits, _ := options.EngineLimits.(Limits)
 	return cmp.Or(limits, defaults)
 }

@@ -156,9 +156,7 @@ func (v *View) visitLeaves(tree treeKey, partition *indexlog.Partition, isSelect
 					entries, err = decode(reader.decoder, load.stub, contents[index], tree.kind)
 				}
 				if errors.Is(err, engine.ErrCorrupt) && !v.isClosed() {
-					ctx, cancel := store.repairer.startFetches()
-					entries, err = store.repairer.recoverLeaf(ctx, tree, load.stub, false)
-					cancel()
+					entries, err = store.repairer.recoverLeaf(store.background, tree, load.stub, false)
 				}
 				if err == nil {
 					err = visit(entries)

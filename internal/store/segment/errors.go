@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"syscall"
@@ -27,8 +28,8 @@ func classifyError(err error) error {
 }
 
 // retryRead repeats read after a transient error of the disk, and reports a lasting one as ErrCorrupt.
-func retryRead(read func() error) error {
-	err := diskread.Retry(read)
+func retryRead(ctx context.Context, read func() error) error {
+	err := diskread.RetryContext(ctx, read)
 	if errors.Is(err, diskread.ErrUnreadable) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -70,7 +71,7 @@ func (s *Set) readRange(source *file, start, end int64) ([]byte, error) {
 	alignedStart := start &^ (alignment - 1)
 	length := int(alignUp(end) - alignedStart)
 	data := allocateAligned(length)[:length]
-	return data[start-alignedStart : end-alignedStart], s.readAligned(source, data, alignedStart)
+	return data[start-alignedStart : end-alignedStart], s.readAligned(context.Background(), source, data, alignedStart)
 }
 
 // readFooter reads the directory that ends at end. Its offsets are all below end, whatever the file holds.

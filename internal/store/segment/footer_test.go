@@ -412,7 +412,7 @@ func TestZeroingRefusesADeletedSegment(t *testing.T) {
 	if err := m.ZeroRecords(m.selectRandomRecords(0)); !errors.Is(err, ErrMustRemove) {
 		t.Errorf("error is %v for a deleted segment, expected %v", err, ErrMustRemove)
 	}
-	if err := m.Scrub(0, func(int64) error { return nil }); !errors.Is(err, ErrCorrupt) {
+	if err := m.Scrub(t.Context(), 0, func(int64) error { return nil }); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("the scrubber has error %v, expected %v", err, ErrCorrupt)
 	}
 }

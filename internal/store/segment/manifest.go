@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (s *Set) getPath(number uint32) string {
 
 func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
 	var data []byte
-	err := retryRead(func() error {
+	err := retryRead(context.Background(), func() error {
 		handle, err := s.fs.Open(s.fs.PathJoin(s.directory, ManifestName))
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -150,10 +151,10 @@ func (r *Reader) runReads(s *Set) error {
 }
 
 // readAligned fills data, which is from allocateAligned, with written bytes of source.
-func (s *Set) readAligned(source *file, data []byte, offset int64) error {
+func (s *Set) readAligned(ctx context.Context, source *file, data []byte, offset int64) error {
 	s.readCount.Add(1)
-	err := s.use(func() error {
-		return retryRead(func() error {
+	err := retryRead(ctx, func() error {
+		return s.use(func() error {
 			source.zeroMutex.RLock()
 			defer source.zeroMutex.RUnlock()
 			_, err := source.ReadAt(data, offset)
@@ -173,11 +174,11 @@ func (s *Set) Scan(number uint32, visit func(locations []Location, contents [][]
 	if err != nil {
 		return err
 	}
-	return s.scanFile(source, func(_ int64, locations []Location, contents [][]byte) error { return visit(locations, contents) })
+	return s.scanFile(context.Background(), source, func(_ int64, locations []Location, contents [][]byte) error { return visit(locations, contents) })
 }
 
 // scanFile is Scan for the bytes that source has now. It also passes the number of bytes by which it has advanced.
-func (s *Set) scanFile(source *file, visit func(byteCount int64, locations []Location, contents [][]byte) error) error {
+func (s *Set) scanFile(ctx context.Context, source *file, visit func(byteCount int64, locations []Location, contents [][]byte) error) error {
 	var locations []Location
 	var contents [][]byte
 	length := source.writtenBytes.Load()
@@ -186,7 +187,7 @@ func (s *Set) scanFile(source *file, visit func(byteCount int64, locations []Loc
 		firstOffset := offset
 		start := offset &^ (alignment - 1)
 		data := memory[:min(int64(cap(memory)), length-start)]
-		if err := s.readAligned(source, data, start); err != nil {
+		if err := s.readAligned(ctx, source, data, start); err != nil {
 			return err
 		}
 		locations, contents = locations[:0], contents[:0]

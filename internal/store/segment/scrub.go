@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,7 +32,7 @@ func (s *Set) selectNumbers(isSelected func(*file) bool) (numbers []uint32) {
 
 // Scrub returns ErrCorrupt if the file of a segment is missing, or if its written bytes fail a checksum. It calls onProgress with the
 // length of each read. Appends and commits may run meanwhile, and it returns nil once a commit has removed the segment.
-func (s *Set) Scrub(number uint32, onProgress func(byteCount int64) error) error {
+func (s *Set) Scrub(ctx context.Context, number uint32, onProgress func(byteCount int64) error) error {
 	s.mutex.Lock()
 	source, err := s.findFile(number)
 	isPresent := err == nil && !source.isRemoved
@@ -48,7 +49,7 @@ func (s *Set) Scrub(number uint32, onProgress func(byteCount int64) error) error
 		defer s.mutex.Unlock()
 		return source.isRemoved
 	}
-	err = s.scanFile(source, func(byteCount int64, _ []Location, _ [][]byte) error {
+	err = s.scanFile(ctx, source, func(byteCount int64, _ []Location, _ [][]byte) error {
 		if isRemoved() {
 			return errRemoved
 		}

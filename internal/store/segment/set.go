@@ -7,6 +7,7 @@ package segment
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -142,7 +143,7 @@ func (s *Set) recoverFiles(allowsTruncated bool) error {
 	isListed := map[string]bool{}
 	for _, entry := range entries {
 		var opened *file
-		if err := retryRead(func() (err error) {
+		if err := retryRead(context.Background(), func() (err error) {
 			opened, err = s.openFile(entry, allowsTruncated && s.openedFormat == NodeFormat)
 			return err
 		}); err != nil {

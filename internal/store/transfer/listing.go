@@ -13,8 +13,8 @@ import (
 
 const (
 	hashPrefixBytes = 8
-	// maxListedCount exceeds the leaves of a chunk, and bounds the memory that an untrusted listing takes.
-	maxListedCount = 1 << 17
+	// MaxListedCount bounds the memory that an untrusted listing takes. A chunk can have more leaves, and then takes several requests.
+	MaxListedCount = 1 << 17
 )
 
 // ListedSubtree is a leaf, or a subtree of a few leaves, of the sender.
@@ -40,7 +40,7 @@ func ReadListing(listing []byte) (subtrees []ListedSubtree, err error) {
 	var list record.Reader
 	list.Reset(listing)
 	readVersion(&list.Reader)
-	for len(subtrees) < maxListedCount && list.Next() {
+	for len(subtrees) < MaxListedCount && list.Next() {
 		if !record.IsValidID(list.Key) || len(list.Payload) != hashPrefixBytes || len(subtrees) > 0 && record.CompareIDs(subtrees[len(subtrees)-1].ID, list.Key) >= 0 {
 			return nil, fmt.Errorf("listed subtree %x has %d bytes of hash, expected a valid id after the previous one, and %d bytes", list.Key, len(list.Payload), hashPrefixBytes)
 		}
