@@ -20,12 +20,12 @@ import (
 const retireTimeout = time.Second
 
 // openStoreOfLastRestore is openStore for a data directory that follows the roster's last restore, and marks it so.
-func (r *Replica) openStoreOfLastRestore() (*openedStore, error) {
+func (r *Replica) openStoreOfLastRestore(ctx context.Context) (*openedStore, error) {
 	roster := r.roster.Load()
 	if err := r.paths.CheckRestoreMarks(roster); err != nil {
 		return nil, err
 	}
-	opened, err := r.openStore()
+	opened, err := r.openStore(ctx)
 	if opened != nil {
 		err = roster.CheckStateHeight(opened.metadata.Position.Height)
 		if stored := opened.metadata.Certificate; stored != nil {
@@ -64,7 +64,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		committed = certificates.file.GetCommittedEntry()
 		certificates.file.Close()
 	}
-	store, err := r.openStoreOfLastRestore()
+	store, err := r.openStoreOfLastRestore(ctx)
 	if err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (r *Replica) followLog(ctx context.Context, node *consensus.Node, store *op
 		if err != nil {
 			return fmt.Errorf("state sync: %w", err)
 		}
-		if store, err = r.openStore(); err != nil {
+		if store, err = r.openStore(ctx); err != nil {
 			return err
 		}
 		node.Restore(store.metadata.Position, result.Sources...)

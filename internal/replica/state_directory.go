@@ -41,16 +41,16 @@ func (s *openedStore) getCheckpointHeight() uint64 {
 }
 
 // openStore returns nil if the replica has no state or a corrupt one, or if isStateUnreadable is set.
-func (r *Replica) openStore() (*openedStore, error) {
+func (r *Replica) openStore(ctx context.Context) (*openedStore, error) {
 	versions, err := r.paths.GetStateDirectory().Recover()
 	if err != nil || versions.IsEmpty() || checkpoint.IsMarkedCorrupt(versions.CurrentPath) || r.isStateUnreadable {
 		return nil, err
 	}
-	return r.openStoreAt(versions.CurrentPath)
+	return r.openStoreAt(ctx, versions.CurrentPath)
 }
 
-func (r *Replica) openStoreAt(path string) (*openedStore, error) {
-	opened, err := store.Open(path, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger, FetchSubtree: r.fetchSubtree, Schema: state.NewSchemaEntry()})
+func (r *Replica) openStoreAt(ctx context.Context, path string) (*openedStore, error) {
+	opened, err := store.OpenContext(ctx, path, store.Options{CacheBytes: r.settings.GetCacheBytes(), Logger: r.logger, FetchSubtree: r.fetchSubtree, Schema: state.NewSchemaEntry()})
 	if err != nil {
 		return nil, fmt.Errorf("open the state: %w", err)
 	}
@@ -90,12 +90,12 @@ func checkOffer(node *consensus.Node, position consensus.Position, ownHeight uin
 
 // checkOriginal returns errOriginalIsNewer if the state has a replacement, which has reached replacementHeight,
 // and the original opens with a greater height.
-func (r *Replica) checkOriginal(replacementHeight uint64) error {
+func (r *Replica) checkOriginal(ctx context.Context, replacementHeight uint64) error {
 	versions, err := r.paths.GetStateDirectory().ListVersions()
 	if err != nil || !versions.HasReplacement || !versions.HasOriginal || checkpoint.IsMarkedCorrupt(r.paths.State) {
 		return err
 	}
-	original, err := r.openStoreAt(r.paths.State)
+	original, err := r.openStoreAt(ctx, r.paths.State)
 	if err != nil {
 		return nil //nolint:nilerr // It is still damaged, and the caller tries again.
 	}
@@ -140,7 +140,7 @@ func (p *pipeline) watchOriginal(ctx context.Context) error {
 	for nextProbe := time.Now(); r.GetNewestRoot() == nil; {
 		status, height := p.node.GetStatus(), p.getExecutedHeight()
 		if isStalled := !status.HasLeader && height >= status.Height; isStalled && time.Now().After(nextProbe) {
-			if err := r.checkOriginal(height); err != nil {
+			if err := r.checkOriginal(ctx, height); err != nil {
 				return err
 			}
 			nextProbe = time.Now().Add(recoveryDelay)

@@ -77,7 +77,7 @@ func (r *Replica) syncState(ctx context.Context, node *consensus.Node, fetcher *
 			return result, err
 		}
 		r.setCondition(api.Syncing, err.Error())
-		if err := r.checkOriginal(ownHeight); err != nil {
+		if err := r.checkOriginal(ctx, ownHeight); err != nil {
 			return result, err
 		}
 		if !sleep(ctx, syncRetryDelay) {

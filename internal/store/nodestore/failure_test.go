@@ -183,7 +183,10 @@ func verifyStore(ctx context.Context, options engine.Options) error {
 	if err != nil {
 		return err
 	}
-	return view.Verify(ctx)
+	if err := view.Verify(ctx); err != nil || store.GetStatistics().DamageCount == 0 {
+		return err
+	}
+	return store.VerifySegments(ctx) // Open has restored the index from its parity.
 }
 
 func TestDamagedFileIsCorruption(t *testing.T) {

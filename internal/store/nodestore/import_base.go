@@ -203,6 +203,9 @@ func (b *importBase) readLeaves(kind trie.Kind, partitions []*indexlog.Partition
 	for index := 0; index < len(partitions) && len(leaves) < maxCount; index++ {
 		var decoded []indexlog.Leaf
 		contents, err := reader.records.ReadOnce(b.segments, partitions[index].Records)
+		if errors.Is(err, engine.ErrCorrupt) {
+			contents, err = readIndexRecords(partitions[index], b.readRecord, b.segments.RestoreRecord)
+		}
 		if err == nil {
 			decoded, err = decoder.DecodeLeaves(partitions[index], contents)
 		}
@@ -220,6 +223,16 @@ func (b *importBase) readLeaves(kind trie.Kind, partitions []*indexlog.Partition
 	var intact []indexlog.Leaf
 	err = b.visitIntact(kind, leaves, (*leaf.Decoder).DecodeEntries, func(saved *indexlog.Leaf, _ []trie.Leaf) { intact = append(intact, *saved) })
 	return intact, err
+}
+
+func (b *importBase) readRecord(location segment.Location) ([]byte, error) {
+	reader := takeLeafReader()
+	defer reader.release()
+	contents, err := reader.records.ReadOnce(b.segments, []segment.Location{location})
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(contents[0]), nil
 }
 
 // readEntries returns the entries of the first of leaves, as many as a request takes.

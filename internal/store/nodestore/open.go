@@ -21,6 +21,11 @@ import (
 // Open opens the store in directory at its last checkpoint, or creates an empty one. It reads and verifies the whole index,
 // and no leaf, unless it migrates a store of an earlier format.
 func Open(directory string, options engine.Options) (*Store, error) {
+	return OpenContext(context.Background(), directory, options)
+}
+
+// OpenContext is Open whose load and repair of the index end with ctx.
+func OpenContext(ctx context.Context, directory string, options engine.Options) (*Store, error) {
 	options = resolveOptions(options)
 	segments, err := openSegments(directory, options)
 	if err != nil {
@@ -29,7 +34,7 @@ func Open(directory string, options engine.Options) (*Store, error) {
 	reads := new(engine.ReadScheduler)
 	s := &Store{
 		options: options, limits: getLimits(options), segments: segments,
-		indexStreams: indexlog.Streams{First: segments.NewStream(), Later: segments.NewStream()},
+		indexStreams: indexlog.Streams{First: segments.NewParityStream(), Later: segments.NewParityStream()},
 		hotStream:    segments.NewStream(), evictedStream: segments.NewStream(), coldStream: segments.NewStream(),
 		commitReaders: reads.NewPool(5), executionReaders: reads.NewDependentPool(4), proverReaders: reads.NewQueryPool(7),
 		lookupReaders: reads.NewPool(2), viewReaders: reads.NewPool(2), backgroundReaders: reads.NewPool(2),
@@ -44,7 +49,11 @@ func Open(directory string, options engine.Options) (*Store, error) {
 	for _, number := range segments.ListTruncated() {
 		s.repairer.reportDamage(number, errors.New("the file is missing or truncated"))
 	}
-	if err := s.loadIndex(); err != nil {
+	detach := context.AfterFunc(ctx, s.stopBackground)
+	if err = s.loadIndex(); !detach() {
+		err = ctx.Err()
+	}
+	if err != nil {
 		s.stopBackground()
 		s.cache.memory.Discard()
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), segments.Close())
@@ -70,7 +79,9 @@ func (s *Store) loadIndex() error {
 		for index, partition := range tree.Partitions {
 			load := &loads[treeIndex][index]
 			group.Go(func() error {
-				load.subtree, load.err = s.loadPartition(tree.Kind, partition)
+				if load.err = s.background.Err(); load.err == nil {
+					load.subtree, load.err = s.loadPartition(tree.Kind, partition)
+				}
 				return nil
 			})
 		}
@@ -151,14 +162,18 @@ var partitionDecoders = sync.Pool{New: func() any { return new(indexlog.Decoder)
 func (s *Store) readPartition(readers *engine.ReaderPool, partition *indexlog.Partition, visit func([]indexlog.Leaf) error) error {
 	reader := takeLeafReader()
 	defer reader.release()
-	var contents [][]byte
-	if err := diskread.Retry(func() (err error) {
-		contents, err = reader.readRecords(s, readers, partition.Records)
+	contents, err := reader.readRecords(s, readers, partition.Records)
+	restore := func() (err error) {
+		contents, err = readIndexRecords(partition, s.readRecord, s.segments.RestoreRecord)
 		return err
-	}); err != nil {
-		for _, location := range partition.Records {
-			_, _ = s.readRecord(location) // It reports the damaged ones.
-		}
+	}
+	if errors.Is(err, engine.ErrCorrupt) {
+		err = restore()
+	}
+	if diskread.IsMediaError(err) {
+		err = s.repairer.retryRead(s.background, restore)
+	}
+	if err != nil {
 		return err
 	}
 	decoder := partitionDecoders.Get().(*indexlog.Decoder)

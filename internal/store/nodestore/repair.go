@@ -13,10 +13,8 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/store/diskread"
 	"github.com/proofjoin/proofjoin/internal/store/engine"
-	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/leaf"
 	"github.com/proofjoin/proofjoin/internal/store/node"
-	"github.com/proofjoin/proofjoin/internal/store/record"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -163,7 +161,7 @@ func (r *repairer) recoverLeaf(ctx context.Context, tree treeKey, stub *node.Stu
 	if !errors.Is(damage, engine.ErrCorrupt) {
 		return entries, damage
 	}
-	request := subtreeRequest{tree, stub.GetLabel(), stub.Hash, uint64(stub.ByteCount)}
+	request := subtreeRequest{tree: tree, label: stub.GetLabel(), hash: stub.Hash, byteCount: uint64(stub.ByteCount)}
 	entries, fetchErr := r.fetchSubtree(ctx, &request, shouldRetry, func(received []trie.Leaf) ([]trie.Leaf, error) {
 		// The peer's record may have the same entries as the damaged one.
 		var allocator node.HeapAllocator
@@ -195,14 +193,9 @@ func wrapUnrepaired(tree treeKey, damage, fetchErr error) error {
 func (r *repairer) fetchSubtree(
 	ctx context.Context, request *subtreeRequest, shouldRetry bool, deriveEntries func([]trie.Leaf) ([]trie.Leaf, error),
 ) (entries []trie.Leaf, err error) {
-	fetch := r.store.options.FetchSubtree
-	if fetch == nil {
-		return nil, errNoPeer
-	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	accept := func(response []byte) (err error) {
-		r.fetchedBytes.Add(int64(len(response)))
 		if entries, err = decodeEntries(response, request.getMaxVersionBytes()); err != nil || request.matches(entries) {
 			return err
 		}
@@ -213,39 +206,46 @@ func (r *repairer) fetchSubtree(
 		}
 		return fmt.Errorf("the entries do not have hash %x", request.hash)
 	}
-	for delay := 10 * time.Millisecond; ; delay = min(2*delay, maxFetchDelay) {
-		if err = fetch(ctx, request.encode(), accept); err == nil {
-			r.fetchCount.Add(1)
-			return entries, nil
-		}
-		if !shouldRetry {
-			return nil, err
-		}
-		if engine.Sleep(ctx, delay); ctx.Err() != nil {
-			return nil, err
-		}
+	fetch := func() error { return r.callPeers(ctx, request, accept) }
+	if shouldRetry {
+		err = retryFetch(ctx, fetch)
+	} else {
+		err = fetch()
 	}
-}
-
-// replacePartition returns new partitions with the content of damaged, which Open could not load. Its stubs had the only
-// locations and deltas of its leaves, so all of those are fetched.
-func (r *repairer) replacePartition(tree treeKey, damaged *indexlog.Partition, damage error) ([]*indexlog.Partition, error) {
-	s := r.store
-	request := subtreeRequest{tree, record.GetIDLabel(damaged.ID), damaged.Hash, damaged.ByteCount}
-	entries, err := r.fetchSubtree(s.background, &request, true, nil)
 	if err != nil {
-		return nil, wrapUnrepaired(tree, damage, err)
-	}
-	index := newIndexBuilder(tree.name, tree.kind, s.limits.PartitionStubCount, s.indexStreams.First)
-	leaves := newLeafBuilder(tree.name, tree.kind, s.limits.Leaf, s.coldStream, index.addLeaf)
-	for _, entry := range entries {
-		if err := leaves.addEntry(entry.Key, entry.Value); err != nil {
-			return nil, err
-		}
-	}
-	if err := leaves.finishSubtree(); err != nil {
 		return nil, err
 	}
-	err = index.cutter.finish()
-	return index.tree.Partitions, err
+	r.fetchCount.Add(1)
+	return entries, nil
+}
+
+// callPeers makes one attempt of request, which takes at most fetchTimeout.
+func (r *repairer) callPeers(ctx context.Context, request *subtreeRequest, accept func(response []byte) error) error {
+	if r.store.options.FetchSubtree == nil {
+		return errNoPeer
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	return r.store.options.FetchSubtree(ctx, request.encode(), func(response []byte) error {
+		r.fetchedBytes.Add(int64(len(response)))
+		return accept(response)
+	})
+}
+
+// retryFetch calls fetch until it succeeds, and starts no call after fetchTimeout.
+func retryFetch(ctx context.Context, fetch func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	for delay := 10 * time.Millisecond; ; delay = min(2*delay, maxFetchDelay) {
+		err := fetch()
+		if err == nil || errors.Is(err, errNoPeer) {
+			return err
+		}
+		if engine.Sleep(ctx, delay); ctx.Err() != nil {
+			return err
+		}
+	}
 }

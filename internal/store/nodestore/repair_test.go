@@ -254,7 +254,7 @@ func TestWrongResponsesAreRefused(t *testing.T) {
 func TestMalformedSubtreeRequestsAreRefused(t *testing.T) {
 	store := loadStore(t, newSmallOptions(), newNumberModel(100))
 	stub := nodetrie.FindStub(store.Latest().trees["counted"].getRoot(), getNumberKey(1))
-	request := (&subtreeRequest{treeKey{"counted", trie.Counted}, stub.GetLabel(), stub.Hash, uint64(stub.ByteCount)}).encode()
+	request := (&subtreeRequest{tree: treeKey{"counted", trie.Counted}, label: stub.GetLabel(), hash: stub.Hash, byteCount: uint64(stub.ByteCount)}).encode()
 	for length := range request {
 		if _, err := store.ReadSubtree(request[:length]); err == nil {
 			t.Errorf("a request of %d of %d bytes has no error, expected one", length, len(request))

@@ -22,8 +22,12 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// maxSubtreeBytes bounds the keys and values that a request names. It exceeds the largest entry.
-const maxSubtreeBytes = 48 << 20
+// maxSubtreeBytes bounds the keys and values that a request for entries names. It exceeds the largest entry, and so
+// maxDividedBytes, the bound of a division, exceeds the largest partition.
+const (
+	maxSubtreeBytes = 48 << 20
+	maxDividedBytes = maxSubtreeBytes * maxPartitionStubCount
+)
 
 var errSubtreeNotFound = errors.New("no retained state has the subtree")
 
@@ -34,12 +38,18 @@ type subtreeRequest struct {
 	label     trie.Label
 	hash      trie.Hash
 	byteCount uint64
+	// isDivision asks for the response of encodeChildren instead.
+	isDivision bool
 }
 
 func (r *subtreeRequest) encode() []byte {
 	data := append(codec.AppendPrefixed(nil, r.tree.name), byte(r.tree.kind))
 	data = codec.AppendPrefixed(data, record.AppendID(nil, r.label.Key, r.label.Bits))
-	return binary.AppendUvarint(append(data, r.hash[:]...), r.byteCount)
+	var divisionFlag byte
+	if r.isDivision {
+		divisionFlag = 1
+	}
+	return binary.AppendUvarint(append(append(data, r.hash[:]...), divisionFlag), r.byteCount)
 }
 
 func decodeSubtreeRequest(data []byte) (request subtreeRequest, err error) {
@@ -52,7 +62,14 @@ func decodeSubtreeRequest(data []byte) (request subtreeRequest, err error) {
 		reader.Failf("subtree id %x is invalid", id)
 	}
 	reader.ReadInto(request.hash[:])
-	request.byteCount = uint64(reader.ReadCount("subtree length", maxSubtreeBytes))
+	request.isDivision = reader.ReadCount("division flag", 1) == 1
+	maxBytes := uint64(maxSubtreeBytes)
+	if request.isDivision {
+		maxBytes = maxDividedBytes
+	}
+	if request.byteCount = reader.ReadUvarint(); request.byteCount > maxBytes {
+		reader.Failf("subtree length is %d, expected at most %d", request.byteCount, maxBytes)
+	}
 	if err := cmp.Or(reader.Finish(), engine.CheckTree(request.tree.name, request.tree.kind)); err != nil {
 		return request, fmt.Errorf("subtree request: %w", err)
 	}
@@ -117,7 +134,7 @@ func decodeEntries(response []byte, maxBytes uint64) (entries []trie.Leaf, err e
 // ReadSubtree answers the untrusted request of another store's Options.FetchSubtree, from any unexpired snapshot or from the last
 // checkpoint. It waits for no commit and fetches nothing itself, so two stores that are blocked by damage can repair each other.
 func (s *Store) ReadSubtree(request []byte) ([]byte, error) {
-	search, err := newSubtreeSearch(request, s.readRecord)
+	search, err := newSubtreeSearch(request, s.readRecord, s.segments.RestoreRecord)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +155,7 @@ func ReadSubtreeAt(fs vfs.FS, directory string, request []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	search, err := newSubtreeSearch(request, segments.ReadRecord)
+	search, err := newSubtreeSearch(request, segments.ReadRecord, segments.RestoreRecord)
 	if err != nil {
 		return nil, err
 	}
@@ -148,19 +165,19 @@ func ReadSubtreeAt(fs vfs.FS, directory string, request []byte) ([]byte, error) 
 // subtreeSearch looks for the subtree of one request in several versions of its tree.
 type subtreeSearch struct {
 	subtreeRequest
-	keys       trie.Range
-	readRecord func(segment.Location) ([]byte, error)
-	decoder    leaf.Decoder
+	keys                      trie.Range
+	readRecord, restoreRecord func(segment.Location) ([]byte, error)
+	decoder                   leaf.Decoder
 	// searchedHashes has the subtrees of the snapshots that were read in vain.
 	searchedHashes map[trie.Hash]bool
 }
 
-func newSubtreeSearch(request []byte, readRecord func(segment.Location) ([]byte, error)) (*subtreeSearch, error) {
+func newSubtreeSearch(request []byte, readRecord, restoreRecord func(segment.Location) ([]byte, error)) (*subtreeSearch, error) {
 	decoded, err := decodeSubtreeRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	return &subtreeSearch{subtreeRequest: decoded, keys: decoded.getRange(), readRecord: readRecord, searchedHashes: map[trie.Hash]bool{}}, nil
+	return &subtreeSearch{subtreeRequest: decoded, keys: decoded.getRange(), readRecord: readRecord, restoreRecord: restoreRecord, searchedHashes: map[trie.Hash]bool{}}, nil
 }
 
 // searchSnapshot returns the response, or nil.
@@ -187,6 +204,9 @@ func (s *subtreeSearch) searchSnapshot(snapshot *Snapshot) []byte {
 	if len(stubs) > 1 && uint64(countLeafBytes(stubs)) != s.byteCount {
 		return nil
 	}
+	if s.isDivision {
+		return encodeChildren(&s.subtreeRequest, stubs)
+	}
 	if entries, err := s.collectEntries(stubs, s.readEntries); err == nil && s.matches(entries) {
 		return encodeEntries(entries)
 	}
@@ -201,6 +221,12 @@ func (s *subtreeSearch) searchCheckpoint(encodedState []byte) ([]byte, error) {
 	stubs, err := s.listSavedStubs(&allocator, encodedState)
 	if err != nil {
 		return nil, err
+	}
+	if s.isDivision {
+		if response := encodeChildren(&s.subtreeRequest, stubs); response != nil {
+			return response, nil
+		}
+		return nil, errSubtreeNotFound
 	}
 	entries, err := s.collectEntries(stubs, s.readEntries)
 	if err == nil && !s.matches(entries) {
@@ -227,11 +253,9 @@ func (s *subtreeSearch) listSavedStubs(allocator node.Allocator, encodedState []
 		if !record.GetIDLabel(partition.ID).Overlaps(s.keys) {
 			continue
 		}
-		contents := make([][]byte, len(partition.Records))
-		for index, location := range partition.Records {
-			if contents[index], err = s.readRecord(location); err != nil {
-				return nil, err
-			}
+		contents, err := readIndexRecords(partition, s.readRecord, s.restoreRecord)
+		if err != nil {
+			return nil, err
 		}
 		leaves, err := decoder.DecodeLeaves(partition, contents)
 		if err != nil {

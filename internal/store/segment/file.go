@@ -35,6 +35,9 @@ type file struct {
 	// stream appends to the file. It is nil once all that the file will hold is written.
 	stream atomic.Pointer[Stream]
 
+	// unreadableSectors has the error of each offset that RestoreRecord could not read.
+	unreadableSectors sync.Map
+
 	// zeroMutex keeps a scan from reading a frame that is partly zeroed.
 	zeroMutex sync.RWMutex
 

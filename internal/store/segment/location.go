@@ -54,7 +54,7 @@ func (l Location) String() string {
 // bit of the checksum is set, so a frame never starts like the zeros that pad each write to a multiple of alignment.
 const (
 	frameHeaderBytes = 8
-	// footerFlag is set in the length of a frame that is a part of a footer.
+	// footerFlag is set in the length of a frame that is a part of a footer, or has parity.
 	footerFlag = 1 << 31
 	// zeroedMarker, which is even, replaces the first byte of a zeroed frame. That keeps its length, so a scan can skip it.
 	zeroedMarker = 0x5a
@@ -74,11 +74,17 @@ func appendFooterFrame(destination, content []byte) []byte {
 	return appendFlaggedFrame(destination, content, footerFlag)
 }
 
-func appendFlaggedFrame(destination, content []byte, flags uint64) []byte {
+func appendFlaggedFrame(destination, content []byte, flags uint32) []byte {
 	start := len(destination)
-	destination = append(binary.LittleEndian.AppendUint64(destination, (uint64(len(content))|flags)<<32), content...)
-	binary.LittleEndian.PutUint32(destination[start:], computeChecksum(destination[start+4:]))
+	destination = append(append(destination, make([]byte, frameHeaderBytes)...), content...)
+	finishFrame(destination[start:], flags)
 	return destination
+}
+
+// finishFrame sets the header of frame, which has its content.
+func finishFrame(frame []byte, flags uint32) {
+	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-frameHeaderBytes)|flags)
+	binary.LittleEndian.PutUint32(frame, computeChecksum(frame[4:]))
 }
 
 // getFrameLength returns the length of the frame that data starts with, or that of a header if data is shorter.

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/diskread"
 )
 
 // ReadOnlySet reads single records of a directory in NodeFormat. It takes no lock and changes no file, so a Set may be using
@@ -36,8 +38,21 @@ func (s *ReadOnlySet) ReadRecord(location Location) ([]byte, error) {
 	defer handle.Close()
 	data := make([]byte, location.GetLength())
 	count, err := handle.ReadAt(data, location.getOffset())
+	if diskread.IsMediaError(err) {
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	return parseFrame(data[:count])
+}
+
+// RestoreRecord is Set.RestoreRecord.
+func (s *ReadOnlySet) RestoreRecord(location Location) ([]byte, error) {
+	handle, err := s.set.fs.Open(s.set.getPath(location.GetSegment()))
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Close()
+	return restoreRecord(location, handle.ReadAt)
 }

@@ -22,7 +22,8 @@ type Stream struct {
 	footer      footerBuilder
 
 	// mutex guards the fields below.
-	mutex sync.Mutex
+	mutex     sync.Mutex
+	hasParity bool
 	// open takes the next record. Its file is nil before the first record of a segment.
 	open buffer
 	// pending holds the buffers that are complete and not written, oldest first. A failed write leaves
@@ -41,6 +42,12 @@ type buffer struct {
 }
 
 func (b *buffer) getEnd() int64 { return b.offset + int64(len(b.data)) }
+
+func (b *buffer) padToSector() {
+	length := len(b.data)
+	b.data = b.data[:alignUp(length)]
+	clear(b.data[length:])
+}
 
 // NewStream returns a stream that each commit flushes.
 func (s *Set) NewStream() *Stream {
@@ -154,11 +161,16 @@ func (s *Stream) hasRoomLocked(length int) bool {
 	return len(s.open.data)+length <= cap(s.open.data) && s.open.getEnd() < s.set.GetSegmentBytes() && !s.footer.isFull()
 }
 
-// completeLocked pads the open buffer and queues it. It adds the pending footer if needsFooter is set or the segment ends.
+// completeLocked pads the open buffer and queues it, with its parity. It adds the pending footer if needsFooter is set or the segment ends.
 func (s *Stream) completeLocked(needsFooter, shouldSeal bool) {
 	complete := s.open
 	if complete.file == nil || len(complete.data) == 0 && s.footer.isEmpty() && !shouldSeal {
 		return
+	}
+	if s.hasParity && len(complete.data) > 0 {
+		complete.padToSector()
+		s.pending = append(s.pending, complete)
+		complete = buffer{file: complete.file, offset: complete.getEnd(), data: encodeParity(complete.data, complete.offset)}
 	}
 	complete.isLast = shouldSeal || alignUp(complete.getEnd()) >= s.set.GetSegmentBytes()
 	if (needsFooter || complete.isLast) && !s.footer.isEmpty() {
@@ -171,9 +183,7 @@ func (s *Stream) completeLocked(needsFooter, shouldSeal bool) {
 		complete.data = append(complete.data, footer...)
 	}
 	complete.isListable = s.footer.isEmpty()
-	length := len(complete.data)
-	complete.data = complete.data[:alignUp(length)]
-	clear(complete.data[length:])
+	complete.padToSector()
 	if s.open = (buffer{file: complete.file, offset: complete.getEnd()}); complete.isLast {
 		s.open = buffer{}
 	}

@@ -56,11 +56,16 @@ func AppendTree(manifest []byte, name string, kind trie.Kind, subtrees []Subtree
 	var list record.Writer
 	var payload []byte
 	for _, subtree := range subtrees {
-		payload = binary.AppendUvarint(append(payload[:0], subtree.Hash[:]...), uint64(subtree.Height))
-		payload = binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(payload, subtree.Count), subtree.ByteCount), subtree.Sum)
+		payload = AppendSubtree(payload[:0], &subtree)
 		list.Append(subtree.ID, payload)
 	}
 	return TreeRecord{name, kind, list.Bytes}.Append(manifest)
+}
+
+// AppendSubtree appends all of subtree but its id.
+func AppendSubtree(destination []byte, subtree *Subtree) []byte {
+	destination = binary.AppendUvarint(append(destination, subtree.Hash[:]...), uint64(subtree.Height))
+	return binary.AppendVarint(binary.AppendUvarint(binary.AppendUvarint(destination, subtree.Count), subtree.ByteCount), subtree.Sum)
 }
 
 // ReadSubtree reads the start of the payload of an item whose key is id. The result aliases id.
