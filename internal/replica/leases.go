@@ -137,6 +137,15 @@ func (l *lease) hasClient() bool {
 	return false
 }
 
+func (l *lease) hasOnlyClients() bool {
+	for holder := range l.lastUseByHolder {
+		if _, isClient := holder.(clientHolder); !isClient {
+			return false
+		}
+	}
+	return true
+}
+
 // checkLimits returns a refusal if holder may not add a lease.
 func (t *leaseTable) checkLimits(holder any) error {
 	t.removeExpired(time.Now())
@@ -181,11 +190,45 @@ func (t *leaseTable) holdLog(held *lease, hold func() (release func())) {
 	}
 }
 
+// removeExpired ends the unused leases, and those that clients hold beyond their disk space. It runs before each periodic checkpoint,
+// and only checkpoints remove segments.
 func (t *leaseTable) removeExpired(now time.Time) {
 	t.remove(func(held *lease) bool {
 		maps.DeleteFunc(held.lastUseByHolder, func(_ any, lastUse time.Time) bool { return now.Sub(lastUse) > leaseTimeout })
 		return len(held.lastUseByHolder) == 0
 	})
+	for t.dropExcessClient() {
+		t.remove(func(held *lease) bool { return len(held.lastUseByHolder) == 0 })
+	}
+}
+
+// dropExcessClient takes one client from one lease, and returns true, if the leases that only clients hold keep more than one
+// state's size of deleted data on disk. That is the oldest such lease of the address with the most, so one client's leases end
+// before those of others.
+func (t *leaseTable) dropExcessClient() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	anonymous := slices.DeleteFunc(slices.Clone(t.leases), func(held *lease) bool { return !held.hasOnlyClients() })
+	views, countByHolder, maxCount := make([]*store.View, len(anonymous)), map[any]int{}, 0
+	for index, held := range anonymous {
+		views[index] = held.view
+		for holder := range held.lastUseByHolder {
+			countByHolder[holder]++
+			maxCount = max(maxCount, countByHolder[holder])
+		}
+	}
+	if !store.ExceedsRetentionLimit(views) {
+		return false
+	}
+	for _, held := range anonymous {
+		for holder := range held.lastUseByHolder {
+			if countByHolder[holder] == maxCount {
+				delete(held.lastUseByHolder, holder)
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (t *leaseTable) removeAll() { t.remove(func(*lease) bool { return true }) }

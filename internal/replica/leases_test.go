@@ -2,15 +2,21 @@ package replica
 
 import (
 	"io"
+	"math/rand/v2"
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
+	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
@@ -114,4 +120,49 @@ func TestClientsCannotTakeTheLeasesOfAdmins(t *testing.T) {
 	requireRefusal(takeLease(1, true), "admins hold")
 	_, err := syncSource{p.replica, 1}.RetainCheckpoint(t.Context(), height)
 	requireNoError(t, err)
+}
+
+// TestStaggeredLeasesOfClientsRetainOneState rewrites the whole state between two leases of one client.
+func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
+	const valueCount, valueBytes = 20, 100_000
+	p, publishRoot := newLeasingPipeline(t)
+	var err error
+	p.store, err = store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 1 << 20, SegmentBytes: valueBytes})
+	requireNoError(t, err)
+	leases, random := &p.checkpointer.leases, rand.NewChaCha8([32]byte{})
+	admin, client, other := Client{IsAdmin: true}, Client{Address: netip.MustParseAddr("192.0.2.1")}, Client{Address: netip.MustParseAddr("192.0.2.2")}
+	var height uint64
+	// takeLease returns the height of a new lease, after a commit that replaces changedCount values.
+	takeLease := func(holder Client, changedCount int) uint64 {
+		batch, value := p.store.NewBatch(), make([]byte, valueBytes)
+		for index := range changedCount {
+			_, _ = random.Read(value)
+			batch.Tree("values", trie.Plain).Put([]byte{byte(index)}, trie.NewValue(value))
+		}
+		snapshot, err := batch.Commit()
+		requireNoError(t, err)
+		p.store.ExpireBefore(snapshot)
+		height++
+		publishRoot(height)
+		_, err = p.replica.SelectRoot(&api.RootSelector{Lease: true, MinHeight: height}, holder)
+		requireNoError(t, err)
+		leases.removeExpired(time.Now())
+		return height
+	}
+	adminHeight := takeLease(admin, valueCount)
+	takeLease(client, valueCount)
+	takeLease(client, 0)
+	takeLease(client, 0)
+	otherHeight := takeLease(other, 0)
+	takeLease(client, valueCount)
+	takeLease(client, valueCount/4)
+	if leases.renewAtHeight(other.getHolder(), otherHeight) == nil {
+		t.Error("the leases of one client ended the only one of another")
+	}
+	for range 12 {
+		takeLease(client, valueCount)
+	}
+	if count := leases.getCount(); count > 3 || leases.renewAtHeight(admin.getHolder(), adminHeight) == nil || leases.renewAtHeight(client.getHolder(), height) == nil {
+		t.Errorf("%d leases remain, expected the admin's, the client's newest, and at most one more", count)
+	}
 }

@@ -144,9 +144,9 @@ func (s *Store) ReadSubtree(request []byte) ([]byte, error) {
 			return response, nil
 		}
 	}
-	state, release := s.segments.Retain()
-	defer release()
-	return search.searchCheckpoint(state)
+	retention := s.segments.Retain()
+	defer retention.Release()
+	return search.searchCheckpoint(retention.State)
 }
 
 // ReadSubtreeAt is Store.ReadSubtree for the last checkpoint in directory, whose store may be closed or too damaged to open.

@@ -15,6 +15,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/leaf"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/record"
+	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -27,8 +28,9 @@ type View struct {
 	allocator  node.HeapAllocator
 	partitions map[*node.Stub]*indexlog.Partition
 	closed     chan struct{}
-	// closeOnce closes closed, and releaseSegments follows it.
-	closeOnce, releaseSegments func()
+	// closeOnce closes closed, and the release of retention follows it.
+	closeOnce func()
+	retention *segment.Retention
 }
 
 // OpenView retains the last checkpoint.
@@ -43,9 +45,8 @@ func (s *Store) OpenView() (*View, error) {
 	})
 	// In this order, so that a purge lists every view of a checkpoint that it has replaced.
 	s.views.Store(view, nil)
-	data, release := s.segments.Retain()
-	view.releaseSegments = release
-	state, err := indexlog.DecodeState(data)
+	view.retention = s.segments.Retain()
+	state, err := indexlog.DecodeState(view.retention.State)
 	if err != nil {
 		return nil, errors.Join(err, view.Close())
 	}
@@ -57,6 +58,24 @@ func (s *Store) OpenView() (*View, error) {
 	view.snapshot = newSnapshot(s, trees)
 	view.snapshot.view = view
 	return view, nil
+}
+
+// ExceedsRetentionLimit reports whether views, which are open views of one store, keep more removed segments on disk than the
+// largest of them has in all, and than the garbage that any store may have. That is never so for a single view.
+func ExceedsRetentionLimit(views []*View) bool {
+	if len(views) == 0 {
+		return false
+	}
+	s := views[0].snapshot.store
+	retentions := make([]*segment.Retention, len(views))
+	for index, view := range views {
+		retentions[index] = view.retention
+	}
+	removedBytes, maxBytes := s.segments.MeasureRemoved(retentions), s.cleaner.getMinGarbageBytes()
+	for _, retention := range retentions {
+		maxBytes = max(maxBytes, retention.GetByteCount())
+	}
+	return removedBytes > maxBytes
 }
 
 func (v *View) buildRoot(tree *indexlog.Tree) node.Root {
@@ -91,7 +110,7 @@ func (s *Store) listViews() (views []*View) {
 // Close releases the checkpoint. Later reads that need the disk return ErrClosed.
 func (v *View) Close() error {
 	v.closeOnce()
-	v.releaseSegments()
+	v.retention.Release()
 	return nil
 }
 

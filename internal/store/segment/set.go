@@ -232,15 +232,48 @@ func (s *Set) GetState() []byte {
 	return s.state
 }
 
-// Retain returns the state of the last commit, and keeps its segments readable until release is called.
-func (s *Set) Retain() (state []byte, release func()) {
+// Retention keeps the segments of one commit readable until Release, which may be repeated.
+type Retention struct {
+	// State is that of the commit.
+	State   []byte
+	Release func()
+	files   []*file
+}
+
+// GetByteCount returns the present size of the segments of r.
+func (r *Retention) GetByteCount() (byteCount int64) {
+	for _, retained := range r.files {
+		byteCount += retained.writtenBytes.Load()
+	}
+	return byteCount
+}
+
+// Retain retains the last commit.
+func (s *Set) Retain() *Retention {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	retained := s.committed
-	for _, listed := range retained {
+	retention := &Retention{State: s.state, files: s.committed}
+	for _, listed := range retention.files {
 		listed.referenceCount++
 	}
-	return s.state, sync.OnceFunc(func() { s.releaseFiles(retained) })
+	retention.Release = sync.OnceFunc(func() { s.releaseFiles(retention.files) })
+	return retention
+}
+
+// MeasureRemoved returns the size of the segments that commits have removed, and that one of retentions keeps on disk.
+func (s *Set) MeasureRemoved(retentions []*Retention) (byteCount int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isCounted := map[*file]bool{}
+	for _, retention := range retentions {
+		for _, retained := range retention.files {
+			if retained.isRemoved && !isCounted[retained] {
+				isCounted[retained] = true
+				byteCount += retained.writtenBytes.Load()
+			}
+		}
+	}
+	return byteCount
 }
 
 // Release ends the reads of a segment that a commit has removed. Its space and number become free once
