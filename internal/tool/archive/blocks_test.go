@@ -196,9 +196,7 @@ func TestBlocksWithoutACertificateWaitForOne(t *testing.T) {
 	f := startFixture(t)
 	f.addSnapshot(archive.SnapshotOptions{})
 	height, texts := f.putPosts(0, 10, 1), maps.Clone(f.texts)
-	for index := range 12 {
-		f.write(slices.Repeat([]proofjoin.Operation{social.PutProfile(fmt.Sprint("user", index), "name", strings.Repeat("x", 1500))}, 500)...)
-	}
+	f.writeLongLog()
 	_, err := cluster.AddArchiveBlocks(t.Context(), f.interceptChanges(func(name string) error {
 		if strings.HasSuffix(name, "-certified") {
 			return errInjected
@@ -211,4 +209,44 @@ func TestBlocksWithoutACertificateWaitForOne(t *testing.T) {
 	f.requireRestore(archive.Target{}, map[string]string{})
 	f.addBlocks()
 	f.requireRestore(archive.Target{Height: height, SkipsLaterTakedowns: true}, texts)
+}
+
+func TestInterruptedWriterHidesNoBlocksOfAnother(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.addSnapshot(archive.SnapshotOptions{})
+	isInterrupted := false
+	lateWriter := f.interceptChanges(func(name string) error {
+		if isInterrupted && strings.HasSuffix(name, "-certified") {
+			return errInjected
+		}
+		return nil
+	}).NewBlockWriter()
+	_, err := cluster.AddArchiveBlocks(t.Context(), lateWriter, f.Directory)
+	requireNoError(t, err)
+	f.putPosts(0, 1, 1)
+	f.addBlocks()
+	height, texts := f.putPosts(1, 2, 1), maps.Clone(f.texts)
+	f.putPosts(2, 3, 1)
+	last, lastTexts := f.addBlocks().Position.Height, maps.Clone(f.texts)
+	f.putPosts(3, 4, 1)
+	f.writeLongLog()
+	isInterrupted = true
+	_, err = cluster.AddArchiveBlocks(t.Context(), lateWriter, f.Directory)
+	requireError(t, err, errInjected.Error())
+
+	if point := f.findPoint(archive.Target{}); point.Height != last {
+		t.Errorf("the newest state has height %d, expected %d, which the other writer has reported", point.Height, last)
+	}
+	f.requireRestore(archive.Target{}, lastTexts)
+	f.requireRestore(archive.Target{Height: height}, texts)
+	_, err = f.restoreState(archive.Target{Height: last + 1})
+	requireError(t, err, "has no state at height")
+}
+
+// writeLongLog writes more than one object holds.
+func (f *fixture) writeLongLog() {
+	for index := range 12 {
+		f.write(slices.Repeat([]proofjoin.Operation{social.PutProfile(fmt.Sprint("user", index), "name", strings.Repeat("x", 1500))}, 500)...)
+	}
 }

@@ -39,7 +39,8 @@ type span struct {
 	restoreHeight uint64
 	catalogDigest [sha256.Size]byte
 	retention     time.Duration
-	// blocks leads from first to the last state, which may be beyond the first of next.
+	// blocks leads from first to the last state, which may be beyond the first of next. Its last object has the certificate of that state.
+	// One without a certificate, from an interrupted writer, may reach further.
 	blocks []blockObject
 	// gap, unless nil, names the missing objects that end blocks.
 	gap error
@@ -77,27 +78,32 @@ func (a *Archive) readSpans(ctx context.Context) (spans []*span, err error) {
 	return spans, nil
 }
 
-// selectBlocks sets blocks to those of objects that continue s without a gap, up to the first certificate that reaches next, or else the last.
+// selectBlocks sets blocks to a chain of objects that continues s without a gap, and ends with the first certificate that reaches next, or
+// else with the highest. objects is in ascending order of the first height.
 func (s *span) selectBlocks(objects []blockObject) {
-	var selected []blockObject
-	height := s.first.height
+	// chain has the objects that each reach further, up to height. Its first prefixLength lead to end.
+	var chain []blockObject
+	height, prefixLength, end := s.first.height, 0, blockObject{lastHeight: s.first.height}
 	for _, object := range objects {
-		isRedundant := object.lastHeight < height || object.lastHeight == height && (len(s.blocks) == len(selected) || !object.isCertified)
-		if isRedundant {
-			continue
-		}
 		if object.firstHeight > height+1 {
 			isBeforeNext := s.next == nil || object.firstHeight <= s.next.first.height
-			if isBeforeNext || len(selected) > 0 && !s.canResumeAt(object.firstHeight) {
+			if isBeforeNext || len(chain) > 0 && !s.canResumeAt(object.firstHeight) {
 				s.gap = fmt.Errorf("%w: the blocks of the heights %d to %d are missing", ErrDamaged, height+1, object.firstHeight-1)
 			}
-			return
+			break
 		}
-		if selected, height = append(selected, object), object.lastHeight; object.isCertified {
-			if s.blocks = selected; s.next != nil && height >= s.next.first.height {
-				return
-			}
+		if object.isCertified && object.lastHeight > end.lastHeight {
+			prefixLength, end = len(chain), object
 		}
+		if end.isCertified && s.next != nil && end.lastHeight >= s.next.first.height {
+			break
+		}
+		if object.lastHeight > height {
+			chain, height = append(chain, object), object.lastHeight
+		}
+	}
+	if end.isCertified {
+		s.blocks = append(chain[:prefixLength], end)
 	}
 }
 

@@ -52,7 +52,7 @@ func (a *Archive) startReplay(ctx context.Context, base *snapshot, directory str
 	return r, nil
 }
 
-// executeBlocks executes the blocks of objects up to maxHeight, and compares each header that has a certificate with it. objects is a
+// executeBlocks executes the blocks of objects up to maxHeight or the end of the last, and compares each header that has a certificate with it. objects is a
 // prefix of the blocks of a span. afterBlock may be nil.
 func (r *replay) executeBlocks(ctx context.Context, objects []blockObject, maxHeight uint64, afterBlock func() error) error {
 	if len(objects) == 0 {
@@ -62,16 +62,14 @@ func (r *replay) executeBlocks(ctx context.Context, objects []blockObject, maxHe
 	if err != nil {
 		return err
 	}
+	maxHeight = min(maxHeight, last.End.Position.Height)
 	for _, object := range objects {
 		blocks, err := r.archive.readBlocks(ctx, object)
 		if err != nil {
 			return err
 		}
 		for _, block := range blocks.Blocks {
-			if block.Height > maxHeight {
-				return nil
-			}
-			if block.Height <= r.metadata.Position.Height {
+			if block.Height <= r.metadata.Position.Height || block.Height > maxHeight {
 				continue
 			}
 			if err = r.executeBlock(block, last.End.Transitions); err == nil && afterBlock != nil {
@@ -81,7 +79,7 @@ func (r *replay) executeBlocks(ctx context.Context, objects []blockObject, maxHe
 				return err
 			}
 		}
-		if object.isCertified && r.metadata.HeaderHash != blocks.End.HeaderHash {
+		if object.isCertified && object.lastHeight <= maxHeight && r.metadata.HeaderHash != blocks.End.HeaderHash {
 			return wrapDamage(object.getName(), fmt.Errorf("the blocks up to its last lead to the root %x and the header %x, expected the certified %x and %x",
 				r.store.Latest().Root(), r.metadata.HeaderHash, blocks.End.Certificate.Header.StateRoot, blocks.End.HeaderHash))
 		}
