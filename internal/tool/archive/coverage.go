@@ -103,7 +103,7 @@ func (s *span) selectBlocks(objects []blockObject) {
 		}
 	}
 	if end.isCertified {
-		s.blocks = append(chain[:prefixLength], end)
+		s.blocks = slices.Concat(chain[:prefixLength], []blockObject{end})
 	}
 }
 
