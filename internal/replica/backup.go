@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
@@ -22,8 +21,8 @@ const (
 	backupCertificateTimeout = 5 * time.Second
 )
 
-// ErrIncompleteBackup is wrapped by the error for a backup that would lack writes of which the replica knows.
-var ErrIncompleteBackup = errors.New("the backup would lack writes that may have been acknowledged")
+// ErrIncompleteBackup is wrapped by the error for a backup that is not known to have every acknowledged write.
+var ErrIncompleteBackup = errors.New("the backup may lack acknowledged writes")
 
 // loggedBlock describes a block with writes.
 type loggedBlock struct {
@@ -31,45 +30,19 @@ type loggedBlock struct {
 	writeCount int
 }
 
-// logTailCache keeps status requests from reading the log more than once a second.
-type logTailCache struct {
-	mutex       sync.Mutex
-	readTime    time.Time
-	writeHeight uint64
-	isComplete  bool
-}
-
-// findLoggedWriteHeight returns the height of the last block with writes that p has executed, or that the log holds
-// above the commit index. Only the first counts while committed blocks await execution, because they are unbounded.
-// isComplete is false then, and after a read error.
-func (p *pipeline) findLoggedWriteHeight() (height uint64, isComplete bool) {
-	root := cmp.Or(p.latest.Load(), p.checkpointer.getNewestCertified())
-	if root == nil || root.Header.Height < p.node.GetStatus().Height {
-		return p.lastWriteHeight.Load(), false
-	}
-	cache := &p.logTail
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if time.Since(cache.readTime) > time.Second {
-		// The blocks before a read error still count.
-		blocks, err := p.listBlocksWithWrites(root)
-		cache.isComplete = err == nil
-		if cache.readTime, cache.writeHeight = time.Now(), 0; len(blocks) > 0 {
-			cache.writeHeight = blocks[len(blocks)-1].height
-		}
-	}
-	return max(cache.writeHeight, p.lastWriteHeight.Load()), cache.isComplete
-}
-
 // acquireBackupLease leases the newest certified root for holder. Unless allowsLoss is set, that root has
-// every write that the log holds now, or the error wraps ErrIncompleteBackup.
+// every write that the log holds now or that has been acknowledged, or the error wraps ErrIncompleteBackup.
 func (r *Replica) acquireBackupLease(ctx context.Context, holder *backupHolder, allowsLoss bool) (*leaseTable, *lease, error) {
 	p := r.pipeline.Load()
 	if p == nil {
 		return nil, nil, r.refuseAsUnavailable()
 	}
+	survey := &writeSurvey{ask: r.fetchLastWriteHeight, reports: map[uint32]writeReport{}}
+	defer survey.requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	highest := p.certificates.getHighestHeader()
-	blocks, err := p.waitForLoggedWrites(ctx, &highest)
+	blocks, err := p.waitForLoggedWrites(ctx, &highest, survey)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -78,7 +51,8 @@ func (r *Replica) acquireBackupLease(ctx context.Context, holder *backupHolder, 
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := checkBackupRoot(&held.root.Header, &highest, blocks); err != nil && !allowsLoss {
+	surveyed := survey.check(ctx, held.root.chain.GetSigners(), held.root.Header.Height)
+	if err := cmp.Or(checkBackupRoot(&held.root.Header, &highest, blocks), surveyed.err); err != nil && !allowsLoss {
 		leases.releaseBelow(holder, held.root.Header.Height+1)
 		return nil, nil, fmt.Errorf("%w; pass --allow-loss to back it up anyway", err)
 	}
@@ -129,15 +103,17 @@ func checkBackupRoot(supplied, highest *certificate.Header, blocks []loggedBlock
 		ErrIncompleteBackup, height, writeCount, blocks[first].height, blocks[len(blocks)-1].height)
 }
 
-// waitForLoggedWrites waits until the committed blocks have executed and a certified root passes
-// checkBackupRoot, or until neither is likely to happen. It returns the blocks with writes that were above the first certified root.
-func (p *pipeline) waitForLoggedWrites(ctx context.Context, highest *certificate.Header) (blocks []loggedBlock, err error) {
+// waitForLoggedWrites waits until the committed blocks have executed and a certified root passes checkBackupRoot and
+// survey, or until that is not likely to happen. It returns the blocks with writes that were above the first certified root.
+func (p *pipeline) waitForLoggedWrites(ctx context.Context, highest *certificate.Header, survey *writeSurvey) (blocks []loggedBlock, err error) {
 	committedHeight := p.node.GetStatus().Height
 	var executedHeight uint64
 	var deadline time.Time
+	var surveyed surveyResult
 	for isListed := false; ; {
-		if height := min(p.getExecutedHeight(), committedHeight); height > executedHeight || deadline.IsZero() {
-			if executedHeight, deadline = height, time.Now().Add(backupReplayTimeout); height == committedHeight {
+		targetHeight := max(committedHeight, min(surveyed.requiredHeight, p.node.GetStatus().Height))
+		if height := min(p.getExecutedHeight(), targetHeight); height > executedHeight || deadline.IsZero() {
+			if executedHeight, deadline = height, time.Now().Add(backupReplayTimeout); height == targetHeight {
 				deadline = time.Now().Add(backupCertificateTimeout)
 			}
 		}
@@ -148,7 +124,10 @@ func (p *pipeline) waitForLoggedWrites(ctx context.Context, highest *certificate
 			}
 			isListed = true
 		}
-		isComplete := root != nil && executedHeight == committedHeight && checkBackupRoot(&root.Header, highest, blocks) == nil
+		if root != nil {
+			surveyed = survey.check(ctx, root.chain.GetSigners(), root.Header.Height)
+		}
+		isComplete := root != nil && surveyed.isFinal && surveyed.err == nil && executedHeight >= committedHeight && checkBackupRoot(&root.Header, highest, blocks) == nil
 		switch isExpired := time.Now().After(deadline); {
 		case isComplete || isExpired && isListed:
 			return blocks, nil
@@ -162,11 +141,19 @@ func (p *pipeline) waitForLoggedWrites(ctx context.Context, highest *certificate
 
 // listBlocksWithWrites returns those of the log above root, in ascending order of height.
 func (p *pipeline) listBlocksWithWrites(root *Root) (blocks []loggedBlock, err error) {
-	err = p.node.VisitLogTail(root.position, func(height uint64, payload []byte) {
-		// An empty or malformed payload executes no write.
-		if content, err := state.ParseBlock(payload); err == nil && len(content.Writes) > 0 {
-			blocks = append(blocks, loggedBlock{height, len(content.Writes)})
+	err = p.node.VisitLogTail(root.position, func(height uint64, payload []byte, _ bool) {
+		if writeCount := countWrites(payload); writeCount > 0 {
+			blocks = append(blocks, loggedBlock{height, writeCount})
 		}
 	})
 	return blocks, err
+}
+
+// countWrites returns 0 for an empty or malformed payload, which executes no write.
+func countWrites(payload []byte) int {
+	content, err := state.ParseBlock(payload)
+	if err != nil {
+		return 0
+	}
+	return len(content.Writes)
 }

@@ -11,10 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/state/statetest"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
 	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 	"github.com/proofjoin/proofjoin/social/socialschema"
@@ -25,9 +28,15 @@ func newLeasingPipeline(t *testing.T) (*pipeline, func(height uint64)) {
 	p := newTestPipeline(t, 0)
 	parsed := schematest.Parse(t, socialschema.JSON)
 	p.store = statetest.NewStore(t, parsed, nil)
+	signer := certificatetest.NewVoters(t, 0, 1).Set.Signers()[0]
+	chain, err := checkpoint.NewChain(&membership.Roster{Genesis: membership.Configuration{Quorum: 1, Members: []membership.Member{
+		{Role: membership.Voter, Identity: membership.Identity{SigningKey: signer.PublicKey, Proof: signer.Proof}},
+	}}})
+	requireNoError(t, err)
+	p.replica.config = &config.Replica{}
 	return p, func(height uint64) {
 		root := newTestRoot(height, p.store.Latest())
-		root.Schema, root.chain, root.position.Index = parsed, &checkpoint.Chain{}, 1
+		root.Schema, root.chain, root.position.Index = parsed, chain, 1
 		p.publisher.certified = root.withCertificate(&certificate.Certificate{Header: root.Header})
 		p.replica.window.publish(p.publisher.certified)
 	}

@@ -37,9 +37,9 @@ type pipeline struct {
 	initialChain *checkpoint.Chain
 	// latest is the newest executed root, or nil.
 	latest atomic.Pointer[Root]
-	// lastWriteHeight is that of the newest executed block with writes. It is stored before latest.
+	// lastWriteHeight is that of the newest executed block with writes or a change of the members, or else that of the
+	// checkpoint at which the pipeline started. It is stored before latest.
 	lastWriteHeight atomic.Uint64
-	logTail         logTailCache
 	headers         headerRing
 	// isPreloaded is set when preload returns.
 	isPreloaded atomic.Bool
@@ -121,6 +121,7 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore, certifi
 	p := &pipeline{replica: r, node: node, store: opened.Store, position: opened.metadata.Position, headerHash: opened.metadata.HeaderHash}
 	p.failure, p.unprepared = make(chan error, 1), make(chan struct{}, maxUnpreparedCount)
 	p.commitStarts, p.certificates = make(chan struct{}), certificates
+	p.lastWriteHeight.Store(p.position.Height)
 	p.checkpointer = newCheckpointer(p)
 	p.publisher = newPublisher(r, p.store, p.checkpointer.requestIfLastCertified)
 	roster := r.roster.Load()
@@ -245,7 +246,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	p.position, p.headerHash = block.Position, root.Header.Hash()
 	p.headers.addHeader(root.Header)
 	r.waiters.AddBlock(block.Height, block.changedKeys)
-	if len(block.content.Writes) > 0 {
+	if len(block.content.Writes) > 0 || block.Change != nil {
 		p.lastWriteHeight.Store(block.Height)
 	}
 	if nextSigners != signers {

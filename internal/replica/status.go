@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
-	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // CheckReady returns nil if the replica serves a root that clients will accept as fresh.
@@ -73,21 +71,14 @@ func (r *Replica) GetStatus() api.Status {
 	status := api.Status{
 		Version: api.Version, ClusterID: r.roster.Load().ClusterID.String(), Replica: r.config.Index, Role: "joining",
 		State: current.state, Reason: current.reason, Time: r.faults.readClock().UTC(),
-		MissingSigners: []uint32{}, Documents: map[string]uint64{},
+		MissingSigners: []uint32{}, Documents: map[string]uint64{}, ConfirmsBackups: true,
 	}
 	// A replica that is this far behind answers no client at the default bound, and its signatures are too late.
 	if lag := r.GetExecutionLag(); status.State == api.Serving && lag > api.MaxReadyRootAge {
 		status.State, status.Reason = api.CatchingUp, fmt.Sprintf("execution is %s behind the log", lag.Round(time.Millisecond))
 	}
-	status.HasUnexaminedLog = true
 	if node := r.node.Load(); node != nil {
-		nodeStatus := node.GetStatus()
-		r.addConsensusStatus(&status, nodeStatus)
-		status.HasUnexaminedLog = nodeStatus.CommitIndex > 0
-	}
-	var highest, supplied certificate.Header
-	if certificates := r.certificates.Load(); certificates != nil {
-		highest = certificates.getHighestHeader()
+		r.addConsensusStatus(&status, node.GetStatus())
 	}
 	if p := r.pipeline.Load(); p != nil {
 		status.CheckpointHeight = p.checkpointer.height.Load()
@@ -95,19 +86,11 @@ func (r *Replica) GetStatus() api.Status {
 		statistics := p.store.GetStatistics()
 		status.DiskBytes, status.Integrity = uint64(statistics.DiskBytes), getIntegrityStatus(statistics)
 		if root := p.checkpointer.getNewestCertified(); root != nil {
-			supplied = root.Header
+			status.BackupHeight = root.Header.Height
 		}
 		if latest := p.latest.Load(); latest != nil {
 			status.ExecutedHeight = latest.Header.Height
 		}
-		isExamined := status.Leader != nil
-		if !isExamined {
-			status.LoggedWriteHeight, isExamined = p.findLoggedWriteHeight()
-		}
-		status.HasUnexaminedLog = status.HasUnexaminedLog && !isExamined
-	}
-	if status.BackupHeight = supplied.Height; isLaterState(&highest, &supplied) {
-		status.MissingHeight, status.MissingRoot = highest.Height, hex.EncodeToString(highest.StateRoot[:])
 	}
 	if roots := r.window.current.Load(); roots.getNewest() != nil {
 		addWindowStatus(&status, roots)

@@ -54,13 +54,44 @@ func TestBackupDoesNotUseADisconnectedReplica(t *testing.T) {
 	}
 	requireCommandError(t, "--allow-loss", "backup", "--dir", stale.Directory, stalePath+"-again")
 
+	// Half of the voters suffice, once they reach each other.
+	requireNoError(t, errors.Join(stale.Stop(), connected.Save(stale.Directory), stale.Start()))
 	backupPath := f.takeBackup()
 	f.Kill()
 	f.removeData(0, 1, 2, 3)
-	requireNoError(t, connected.Save(stale.Directory))
 	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0)
+}
+
+func TestBackupOfAStaleReplicaThatReachesNoMemberIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.requireAcknowledged(0)
+	requireNoError(t, f.Replicas[0].Stop())
+	f.mustWriteProfiles(10)
+	f.Kill()
+	f.startDisconnected(0)
+	requireCommandError(t, "1 of the 4 voters confirm", "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
+	requireCommandError(t, "1 of the 4 voters confirm", "archive", "snapshot", "--dir", f.Replicas[0].Directory, t.TempDir())
+}
+
+func TestBackupRightAfterTheLossOfTheQuorumHasTheLastWriteOrIsRefused(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.requireAcknowledged(0)
+	requireNoError(t, f.Replicas[0].Stop())
+	f.mustWriteProfiles(1)
+	f.Replicas[2].Kill()
+	f.Replicas[3].Kill()
+	requireNoError(t, f.Replicas[0].Start())
+	f.waitForStatus(0, "can supply a backup", func(status api.Status) bool { return status.BackupHeight > 0 })
+	header, err := cluster.Backup(t.Context(), cluster.BackupOptions{Directory: f.Replicas[0].Directory, Path: filepath.Join(t.TempDir(), "backup")})
+	if err == nil && header.Height < f.session.Height() {
+		t.Errorf("the backup has height %d, expected at least %d", header.Height, f.session.Height())
+	} else if err != nil {
+		requireContains(t, err.Error(), "--allow-loss")
+	}
 }
 
 func TestBackupIsRefusedBelowAnOutgoingVoter(t *testing.T) {
@@ -73,18 +104,16 @@ func TestBackupIsRefusedBelowAnOutgoingVoter(t *testing.T) {
 	f.mustWriteProfiles(10)
 	requireNoError(t, f.loadRosterWithReplacements(1).Save(incoming.Directory))
 	f.startDisconnected(1)
-	requireCommandError(t, "because replica 0 has certified height", "backup", "--dir", incoming.Directory, filepath.Join(t.TempDir(), "backup"))
+	requireCommandError(t, "0 of the 1 voters confirm", "backup", "--dir", incoming.Directory, filepath.Join(t.TempDir(), "backup"))
 }
 
-func TestRemovedVoterCannotFailABackup(t *testing.T) {
+func TestFalseStatusCannotFailABackup(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{})
-	f.replaceWithNewMember(0)
-	f.waitForStatus(1, "has completed the replacement", func(status api.Status) bool { return status.MembershipChanges >= 2 && !status.IsJoint })
 	f.Replicas[0].Kill()
 	listener, err := net.Listen("tcp", loadConfig(t, f.Replicas[0]).ClientListen)
 	requireNoError(t, err)
-	falseStatus := api.Status{ClusterID: f.loadManifest().ClusterID.String(), CertifiedHeight: 1 << 60}
+	falseStatus := api.Status{ClusterID: f.loadManifest().ClusterID.String(), CertifiedHeight: 1 << 60, BackupHeight: 1 << 60}
 	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(writer).Encode(falseStatus)
 	})}}

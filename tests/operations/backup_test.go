@@ -154,7 +154,7 @@ func TestRestoreRefusesADamagedOrForeignBackup(t *testing.T) {
 	}
 	for expectedText, damaged := range map[string][]byte{
 		"not a proofjoin backup":       {},
-		"backup format version is 251": invertByte(len("proofjoin backup\n")),
+		"backup format version is 250": invertByte(len("proofjoin backup\n")),
 		"backup header":                invertByte(150),
 		"invalid state chunk":          invertByte(len(content) - 100),
 		"unexpected EOF":               content[:len(content)-1],

@@ -2,7 +2,6 @@ package operations
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -40,8 +39,7 @@ func TestRestartedSurvivorCanBeBackedUpWithoutAQuorum(t *testing.T) {
 	f.Kill()
 	requireNoError(t, f.Replicas[0].Start())
 	f.waitForStatus(0, "has opened its state", func(status api.Status) bool { return status.CheckpointHeight > 0 })
-	path := filepath.Join(t.TempDir(), "backup")
-	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, path)
+	path := f.backUpSoleSurvivor()
 	f.Kill()
 	f.removeData(0, 1, 2, 3)
 	mustRunCommand(t, "restore", "--dir", f.Directory, path)

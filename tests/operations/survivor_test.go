@@ -43,14 +43,21 @@ func (f *fixture) restartSurvivor(alterDisk func(checkpoint.Paths)) {
 	f.waitForStatus(0, "has opened its state", func(status api.Status) bool { return status.ExecutedHeight > 0 })
 }
 
+// backUpSoleSurvivor returns the backup of replica 0, which lacks no write of its own log, and cannot know those of the others.
+func (f *fixture) backUpSoleSurvivor() string {
+	path := filepath.Join(f.t.TempDir(), "backup")
+	requireCommandError(f.t, "1 of the 4 voters confirm that they have no later write", "backup", "--dir", f.Replicas[0].Directory, path)
+	mustRunCommand(f.t, "backup", "--allow-loss", "--dir", f.Replicas[0].Directory, path)
+	return path
+}
+
 func TestBackupOfARestartedSurvivorHasTheWritesAfterItsCheckpoint(t *testing.T) {
 	t.Parallel()
 	f := startWithoutCheckpoints(t, cluster.InitOptions{})
 	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, filepath.Join(t.TempDir(), "backup"))
 	f.mustWriteProfiles(20)
 	f.restartSurvivor(func(checkpoint.Paths) {})
-	path := filepath.Join(t.TempDir(), "backup")
-	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, path)
+	path := f.backUpSoleSurvivor()
 	f.Kill()
 	f.removeData(0, 1, 2, 3)
 	mustRunCommand(t, "restore", "--dir", f.Directory, path)
@@ -149,14 +156,14 @@ func TestCopiedStateEndsTheHaltOfAnUpgradeWithoutACertifiedCheckpoint(t *testing
 
 func TestBackupIsRefusedBelowTheCertificateOfAnotherSurvivor(t *testing.T) {
 	t.Parallel()
-	checkStaleBackupIsRefused(t, "replica 0 has certified height", func(f *fixture) {
+	checkStaleBackupIsRefused(t, "it has lost its log", func(f *fixture) {
 		f.restartSurvivor(func(paths checkpoint.Paths) { requireNoError(t, os.RemoveAll(paths.Log)) })
 	})
 }
 
 func TestBackupIsRefusedBelowTheCertificateOfASurvivorWithoutAState(t *testing.T) {
 	t.Parallel()
-	checkStaleBackupIsRefused(t, "replica 0 has certified height", func(f *fixture) {
+	checkStaleBackupIsRefused(t, "replica 0 cannot tell", func(f *fixture) {
 		f.waitUntilWritesAreCommitted(0)
 		f.Kill()
 		paths := checkpoint.GetPaths(f.Replicas[0].Directory)
@@ -169,7 +176,7 @@ func TestBackupIsRefusedBelowTheCertificateOfASurvivorWithoutAState(t *testing.T
 
 func TestBackupIsRefusedBesideTheLogOfASurvivorWithoutAStateOrCertificates(t *testing.T) {
 	t.Parallel()
-	checkStaleBackupIsRefused(t, "replica 0, which is syncing, cannot tell whether its log has later writes", func(f *fixture) {
+	checkStaleBackupIsRefused(t, "its state is syncing", func(f *fixture) {
 		f.waitUntilWritesAreCommitted(0)
 		f.Kill()
 		paths := checkpoint.GetPaths(f.Replicas[0].Directory)
@@ -247,8 +254,7 @@ func TestBackupOfASurvivorHasTheLastCertifiedBlock(t *testing.T) {
 	f.Kill()
 	requireNoError(t, f.Replicas[0].Start())
 	f.waitForStatus(0, "can supply a backup", func(status api.Status) bool { return status.BackupHeight > 0 })
-	path := filepath.Join(t.TempDir(), "backup")
-	mustRunCommand(t, "backup", "--dir", f.Replicas[0].Directory, path)
+	path := f.backUpSoleSurvivor()
 	f.Kill()
 	f.removeData(0, 1, 2, 3)
 	mustRunCommand(t, "restore", "--dir", f.Directory, path)

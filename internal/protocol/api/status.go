@@ -49,14 +49,8 @@ type Status struct {
 	CheckpointHeight uint64 `json:"checkpoint_height"`
 	// BackupHeight is that of the newest certified root that the replica can supply, also while it does not serve.
 	BackupHeight uint64 `json:"backup_height,omitempty"`
-	// MissingHeight, unless 0, and MissingRoot identify a later state of which the replica has only the certificate.
-	MissingHeight uint64 `json:"missing_height,omitempty"`
-	MissingRoot   string `json:"missing_root,omitempty"`
-	// LoggedWriteHeight is that of the last block with writes in the log, committed or not. It is 0 with a leader,
-	// which replicates those writes, and may be 0 if the checkpoint has them.
-	LoggedWriteHeight uint64 `json:"logged_write_height,omitempty"`
-	// HasUnexaminedLog means that the log may hold writes that no other field accounts for, as when the replica has no state.
-	HasUnexaminedLog bool `json:"unexamined_log,omitempty"`
+	// ConfirmsBackups is false for the releases up to 39b53940, which supply a backup without asking the other voters.
+	ConfirmsBackups bool `json:"confirms_backups"`
 	// OldestHeight is the lowest height that a request can still name.
 	OldestHeight uint64 `json:"oldest_height"`
 

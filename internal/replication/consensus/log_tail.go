@@ -6,9 +6,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/catchup"
 )
 
-// VisitLogTail calls visit with the height and payload of each block that the log holds after position. Unlike
+// VisitLogTail calls visit for each block that the log holds after position. hasChange means that it has a Change. Unlike
 // NextBlock it includes the blocks that this replica does not know to be committed, although they may be.
-func (n *Node) VisitLogTail(position Position, visit func(height uint64, payload []byte)) error {
+func (n *Node) VisitLogTail(position Position, visit func(height uint64, payload []byte, hasChange bool)) error {
 	for {
 		entries, err := n.log.Read(position.Index, math.MaxUint64, catchup.MaxPageBytes)
 		if err != nil || len(entries) == 0 {
@@ -20,7 +20,7 @@ func (n *Node) VisitLogTail(position Position, visit func(height uint64, payload
 				return err
 			}
 			if applied.isBlock() {
-				visit(position.Height, applied.payload)
+				visit(position.Height, applied.payload, applied.kind == commandChange)
 			}
 		}
 	}

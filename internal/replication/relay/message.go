@@ -36,6 +36,7 @@ const (
 	ChannelMembership
 	ChannelReports
 	ChannelRepair
+	ChannelSurvey
 )
 
 // Message is a datagram from one replica to another. Neither the sender nor a receiver may modify

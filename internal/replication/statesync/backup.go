@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -18,7 +19,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store"
 )
 
-// A backup is backupMagic, the byte backupVersion, and then frames: the offer, the CRC-32 of the offer, and each chunk in
+// A backup is backupMagic, the byte backupVersion, and then frames: the offer, the CRC-32 of that byte and the offer, and each chunk in
 // order. A frame is its length as 4 big-endian bytes, and its content. The checksum is for the fields that no certificate
 // covers. A restore uses none of them, but their damage shows that the medium is failing.
 const (
@@ -26,7 +27,7 @@ const (
 	// backupVersion increases with each rules version of the state, because an earlier
 	// binary would restore trees that it does not maintain.
 	backupVersion = 5
-	// firstChecksumVersion is the first version with a checksum.
+	// firstChecksumVersion is the first version with a checksum, and the only one whose checksum omits the version.
 	firstChecksumVersion = 4
 )
 
@@ -50,7 +51,7 @@ func WriteBackup(output io.Writer, retained Checkpoint, renew func() error) erro
 	if err := writeFrame(output, encodedOffer); err != nil {
 		return err
 	}
-	if err := writeFrame(output, computeChecksum(encodedOffer)); err != nil {
+	if err := writeFrame(output, computeChecksum(backupVersion, encodedOffer)); err != nil {
 		return err
 	}
 	var chunk []byte
@@ -68,18 +69,29 @@ func WriteBackup(output io.Writer, retained Checkpoint, renew func() error) erro
 	return nil
 }
 
-func computeChecksum(data []byte) []byte {
-	return binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data))
+func computeChecksum(version byte, encodedOffer []byte) []byte {
+	var checksum uint32
+	if version > firstChecksumVersion {
+		checksum = crc32.ChecksumIEEE([]byte{version})
+	}
+	return binary.BigEndian.AppendUint32(nil, crc32.Update(checksum, crc32.IEEETable, encodedOffer))
 }
 
 // readOffer reads the frames before the first chunk.
-func readOffer(input io.Reader, version byte) ([]byte, error) {
+func readOffer(input *bufio.Reader, version byte) ([]byte, error) {
 	encodedOffer, err := readFrame(input)
-	if err != nil || version < firstChecksumVersion {
-		return encodedOffer, err
+	if err != nil {
+		return nil, err
+	}
+	if version < firstChecksumVersion {
+		// An error repeats at the first chunk.
+		if length, _ := input.Peek(4); bytes.Equal(length, binary.BigEndian.AppendUint32(nil, crc32.Size)) {
+			return nil, fmt.Errorf("the version is %d, expected at least %d, because a checksum follows", version, firstChecksumVersion)
+		}
+		return encodedOffer, nil
 	}
 	stored, err := readFrame(input)
-	if actual := computeChecksum(encodedOffer); err == nil && !bytes.Equal(actual, stored) {
+	if actual := computeChecksum(version, encodedOffer); err == nil && !bytes.Equal(actual, stored) {
 		return nil, fmt.Errorf("the checksum is %x, expected %.4x", actual, stored)
 	}
 	return encodedOffer, err
@@ -113,7 +125,8 @@ type BackupReader struct {
 }
 
 // NewBackupReader reads the start of a backup, and verifies its certificate from the chain genesis.
-func NewBackupReader(input io.Reader, genesis *checkpoint.Chain) (*BackupReader, error) {
+func NewBackupReader(source io.Reader, genesis *checkpoint.Chain) (*BackupReader, error) {
+	input := bufio.NewReader(source)
 	var prefix [len(backupMagic) + 1]byte
 	if _, err := io.ReadFull(input, prefix[:]); err != nil || string(prefix[:len(backupMagic)]) != backupMagic {
 		return nil, errors.Join(errors.New("the input is not a proofjoin backup"), err)

@@ -48,8 +48,6 @@ type SnapshotOptions struct {
 	IsFull bool
 	// Retention, unless 0, replaces that of the archive.
 	Retention time.Duration
-	// CheckHeader, unless nil, can refuse the offered state before any of it is written.
-	CheckHeader func(*certificate.Header) error
 	// OnDamage, unless nil, receives each damage to the previous snapshot that the new one avoids. Calls may be concurrent.
 	OnDamage func(error)
 	// OnWait, unless nil, receives the tasks of a schema change for which the snapshot waits, whenever they change.
@@ -156,11 +154,6 @@ func (w *snapshotWriter) prepareSnapshot(ctx context.Context, options SnapshotOp
 	header := w.current.getHeader()
 	if header.Height < previousHeight {
 		return fmt.Errorf("the replica's state has height %d, expected at least %d, that of the archive's newest snapshot", header.Height, previousHeight)
-	}
-	if options.CheckHeader != nil {
-		if err := options.CheckHeader(header); err != nil {
-			return err
-		}
 	}
 	w.takedowns, err = newTakedownFilter(offer, !bytes.Equal(offer.Catalog, w.previous.Catalog) || offer.RestoreHeight != w.previous.RestoreHeight)
 	if options.IsFull {

@@ -14,7 +14,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
 	"github.com/proofjoin/proofjoin/internal/tool/archive"
-	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 // archiveRequestTimeout ends a request to a replica that hangs. An offer waits for a replay and for a checkpoint.
@@ -39,15 +38,15 @@ func OpenArchive(directory, location string) (*archive.Archive, error) {
 	return archive.Open(location, local.roster)
 }
 
-// AddArchiveSnapshot adds a state that is no older than any root that a reachable member had at the start.
+// AddArchiveSnapshot adds a state that has every write that was acknowledged at the start, unless options.AllowsLoss is set.
 func AddArchiveSnapshot(ctx context.Context, target *archive.Archive, options ArchiveOptions, snapshot archive.SnapshotOptions) (result archive.SnapshotResult, err error) {
 	local, err := findLocalMembers(options.Directory)
 	if err != nil {
 		return result, err
 	}
-	directories, statuses := selectBackupSources(ctx, local)
-	if !options.AllowsLoss {
-		snapshot.CheckHeader = func(header *certificate.Header) error { return checkBackupHeader(header, statuses) }
+	directories, err := selectBackupSources(ctx, local, options.AllowsLoss)
+	if err != nil {
+		return result, err
 	}
 	err = tryArchiveSources(ctx, directories, options, func(source *archiveSource) (err error) {
 		result, err = target.AddSnapshot(ctx, source, snapshot)

@@ -40,8 +40,8 @@ type BackupOptions struct {
 	Progress   io.Writer
 }
 
-// Backup writes a certified snapshot to a new file, and returns its header. The snapshot is no older than
-// any root that a reachable member had at the start. The file appears only if every byte of it has been verified.
+// Backup writes a certified snapshot to a new file, and returns its header. Unless options.AllowsLoss is set, it has
+// every write that was acknowledged at the start. The file appears only if every byte of it has been verified.
 func Backup(ctx context.Context, options BackupOptions) (certificate.Header, error) {
 	if _, err := os.Lstat(options.Path); err == nil {
 		return certificate.Header{}, fmt.Errorf("%s already exists", options.Path)
@@ -50,10 +50,13 @@ func Backup(ctx context.Context, options BackupOptions) (certificate.Header, err
 	if err != nil {
 		return certificate.Header{}, err
 	}
-	directories, statuses := selectBackupSources(ctx, local)
+	directories, err := selectBackupSources(ctx, local, options.AllowsLoss)
+	if err != nil {
+		return certificate.Header{}, err
+	}
 	var failures []error
 	for _, replicaDirectory := range directories {
-		header, err := downloadBackup(ctx, replicaDirectory, options, statuses)
+		header, err := downloadBackup(ctx, replicaDirectory, options)
 		if err == nil || ctx.Err() != nil {
 			return header, err
 		}
@@ -62,8 +65,7 @@ func Backup(ctx context.Context, options BackupOptions) (certificate.Header, err
 	return certificate.Header{}, errors.Join(failures...)
 }
 
-// downloadBackup refuses a state that fails checkBackupHeader.
-func downloadBackup(ctx context.Context, replicaDirectory string, options BackupOptions, statuses []api.Status) (header certificate.Header, err error) {
+func downloadBackup(ctx context.Context, replicaDirectory string, options BackupOptions) (header certificate.Header, err error) {
 	path := options.Path
 	genesis, err := loadGenesisChain(replicaDirectory)
 	if err != nil {
@@ -91,9 +93,6 @@ func downloadBackup(ctx context.Context, replicaDirectory string, options Backup
 		return header, err
 	}
 	header = reader.GetMetadata().Certificate.Header
-	if err := checkBackupHeader(&header, statuses); err != nil && !options.AllowsLoss {
-		return header, err
-	}
 	// The verification is a trial restore.
 	trialDirectory, err := os.MkdirTemp(temporary.getPath(), "verify-")
 	if err != nil {

@@ -1,0 +1,154 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/codec"
+)
+
+const (
+	// surveyInterval separates the requests to a voter that has not answered.
+	surveyInterval = 250 * time.Millisecond
+	// maxDescribedVoterCount bounds the voters that an error describes.
+	maxDescribedVoterCount = 4
+)
+
+var errNoAnswer = errors.New("it has not answered")
+
+// writeSurvey establishes that a certified state has every write that was acknowledged before the survey began. It needs no
+// quorum, leader or clock. Each voter reports the last height at which its log has a write or a change of the voters.
+//
+// A majority of the voters that sign the blocks after the state has stored the first later write, or the change that ends
+// their epoch. So if half of them report nothing above the state, no later write was acknowledged.
+type writeSurvey struct {
+	// ask returns the report of one voter.
+	ask      func(ctx context.Context, voter uint32) (uint64, error)
+	requests sync.WaitGroup
+	mutex    sync.Mutex
+	// reports has each voter that has been asked. A height is final.
+	reports map[uint32]writeReport
+}
+
+// writeReport has a height unless it has an error.
+type writeReport struct {
+	height uint64
+	err    error
+}
+
+// surveyResult compares the reports with one state.
+type surveyResult struct {
+	// requiredHeight is the lowest that half of the voters confirm, or 0 if too few have answered.
+	requiredHeight uint64
+	// isFinal means that each voter has confirmed the state, or has failed to answer.
+	isFinal bool
+	// err is nil if the state is established.
+	err error
+}
+
+// check asks each of signers that has not been asked, until ctx ends, and returns the result so far for a state at height.
+// One voter with a later write does not prevent it, because that write was never acknowledged or the report is false. Two do,
+// because the confirming voters may have old disks.
+func (s *writeSurvey) check(ctx context.Context, signers *certificate.SignerSet, height uint64) surveyResult {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var heights []uint64
+	laterVoters, silentVoters, isFinal := map[uint32]string{}, map[uint32]string{}, true
+	for _, signer := range signers.Signers() {
+		report, isAsked := s.reports[signer.Replica]
+		if !isAsked {
+			report = writeReport{err: errNoAnswer}
+			s.reports[signer.Replica] = report
+			s.requests.Go(func() { s.askUntilAnswered(ctx, signer.Replica) })
+		}
+		if report.err != nil {
+			silentVoters[signer.Replica], isFinal = fmt.Sprint("cannot tell: ", report.err), isFinal && !errors.Is(report.err, errNoAnswer)
+		} else if heights = append(heights, report.height); report.height > height {
+			laterVoters[signer.Replica], isFinal = fmt.Sprint("may have a write at height ", report.height), false
+		}
+	}
+	result, requiredCount := surveyResult{isFinal: isFinal}, (signers.Len()+1)/2
+	if slices.Sort(heights); len(heights) >= requiredCount {
+		result.requiredHeight = heights[requiredCount-1]
+	}
+	if confirmedCount := len(heights) - len(laterVoters); confirmedCount < requiredCount || len(laterVoters) > 1 {
+		result.err = fmt.Errorf("%w: the replica can supply height %d, and %d of the %d voters confirm that they have no later write, expected at least %d, and at most one that has; %s",
+			ErrIncompleteBackup, height, confirmedCount, signers.Len(), requiredCount, describeVoters(laterVoters, silentVoters))
+	}
+	return result
+}
+
+func describeVoters(groups ...map[uint32]string) string {
+	var descriptions []string
+	for _, group := range groups {
+		for _, voter := range slices.Sorted(maps.Keys(group)) {
+			descriptions = append(descriptions, fmt.Sprintf("replica %d %s", voter, group[voter]))
+		}
+	}
+	return strings.Join(descriptions[:min(len(descriptions), maxDescribedVoterCount)], "; ")
+}
+
+func (s *writeSurvey) askUntilAnswered(ctx context.Context, voter uint32) {
+	for {
+		height, err := s.ask(ctx, voter)
+		s.mutex.Lock()
+		s.reports[voter] = writeReport{height, err}
+		s.mutex.Unlock()
+		if err == nil || !sleep(ctx, surveyInterval) {
+			return
+		}
+	}
+}
+
+// fetchLastWriteHeight is writeSurvey.ask.
+func (r *Replica) fetchLastWriteHeight(ctx context.Context, voter uint32) (uint64, error) {
+	if voter == r.config.Index {
+		return r.findLastWriteHeight()
+	}
+	response, err := r.network.Call(ctx, voter, relay.ChannelSurvey, nil)
+	if err != nil {
+		return 0, err
+	}
+	reader := codec.NewReader(response)
+	return reader.ReadUvarint(), reader.Finish()
+}
+
+func (r *Replica) serveLastWriteHeight(context.Context, uint32, []byte) ([]byte, error) {
+	height, err := r.findLastWriteHeight()
+	return binary.AppendUvarint(nil, height), err
+}
+
+// findLastWriteHeight returns at least the height of the last block, committed or not, with a write or a change of the members.
+func (r *Replica) findLastWriteHeight() (uint64, error) {
+	p := r.pipeline.Load()
+	if p == nil {
+		return 0, fmt.Errorf("its state is %s", r.condition.Load().state)
+	}
+	root, committed := cmp.Or(p.latest.Load(), p.checkpointer.getNewestCertified()), p.node.GetStatus()
+	if committed.Phase == consensus.PhaseJoining {
+		return 0, errors.New("it has lost its log")
+	}
+	// The log after root is read whole.
+	if root == nil || time.UnixMicro(committed.Timestamp).Sub(root.Header.Time()) > api.MaxReadyRootAge {
+		return 0, fmt.Errorf("it has executed height %d of %d", p.getExecutedHeight(), committed.Height)
+	}
+	lastHeight := p.lastWriteHeight.Load()
+	err := p.node.VisitLogTail(root.position, func(height uint64, payload []byte, hasChange bool) {
+		if hasChange || countWrites(payload) > 0 {
+			lastHeight = max(lastHeight, height)
+		}
+	})
+	return lastHeight, err
+}

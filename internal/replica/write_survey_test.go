@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
+)
+
+// runSurvey returns the result for a state at height 10. A voter without an element in heights does not answer.
+func runSurvey(t *testing.T, signers *certificate.SignerSet, heights map[uint32]uint64) (result surveyResult) {
+	synctest.Test(t, func(t *testing.T) {
+		survey := &writeSurvey{reports: map[uint32]writeReport{}, ask: func(_ context.Context, voter uint32) (uint64, error) {
+			if height, isReachable := heights[voter]; isReachable {
+				return height, nil
+			}
+			return 0, errors.New("connection refused")
+		}}
+		defer survey.requests.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		if first := survey.check(ctx, signers, 10); first.err == nil || first.isFinal {
+			t.Errorf("before any answer, the result is %+v, expected an error", first)
+		}
+		synctest.Wait()
+		result = survey.check(ctx, signers, 10)
+	})
+	return result
+}
+
+func TestSurveyEstablishesOnlyAStateWithEveryAcknowledgedWrite(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for voterCount := 1; voterCount <= 9; voterCount++ {
+		signers := certificatetest.NewVoters(t, 0, voterCount).Set
+		for range 50 {
+			// A bare majority has a write at height 11, and any voters are unreachable.
+			heights := map[uint32]uint64{}
+			for rank, position := range random.Perm(voterCount) {
+				if voter := signers.Signers()[position].Replica; random.IntN(3) > 0 {
+					if heights[voter] = uint64(random.IntN(11)); rank <= voterCount/2 {
+						heights[voter] = 11
+					}
+				}
+			}
+			if result := runSurvey(t, signers, heights); !errors.Is(result.err, ErrIncompleteBackup) {
+				t.Fatalf("of %d voters, the reports %v give the error %v, expected ErrIncompleteBackup", voterCount, heights, result.err)
+			}
+		}
+	}
+}
+
+func TestSurveyToleratesOneFalseReportAndHalfOfTheVotersDown(t *testing.T) {
+	signers := certificatetest.NewVoters(t, 0, 4).Set
+	for name, test := range map[string]struct {
+		heights                []uint64
+		isEstablished, isFinal bool
+		requiredHeight         uint64
+	}{
+		"one survivor":         {[]uint64{10}, false, true, 0},
+		"two survivors":        {[]uint64{10, 7}, true, true, 10},
+		"a later survivor":     {[]uint64{10, 11}, false, false, 11},
+		"a false report":       {[]uint64{10, 1 << 60, 9}, true, false, 10},
+		"beside two old disks": {[]uint64{10, 10, 11, 11}, false, false, 10},
+	} {
+		heights := map[uint32]uint64{}
+		for position, height := range test.heights {
+			heights[signers.Signers()[position].Replica] = height
+		}
+		if result := runSurvey(t, signers, heights); (result.err == nil) != test.isEstablished || result.isFinal != test.isFinal || result.requiredHeight != test.requiredHeight {
+			t.Errorf("%s: the result is %+v, expected %+v", name, result, test)
+		}
+	}
+}
