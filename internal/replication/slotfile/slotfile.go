@@ -39,6 +39,8 @@ type Format struct {
 type File struct {
 	// ReadError wraps diskread.ErrUnreadable if Open could not read a slot, and is otherwise nil.
 	ReadError error
+	// HasInvalidSlot means that Open found a slot that is unreadable or fails its checksum.
+	HasInvalidSlot bool
 
 	file     vfs.File
 	format   Format
@@ -112,6 +114,7 @@ func (f *File) readNewest(path string) (newest []byte, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+		f.HasInvalidSlot = f.HasInvalidSlot || record == nil
 		if bytes.Compare(record, newest) > 0 {
 			newest, f.nextSlot = record, slot
 		}

@@ -1,12 +1,15 @@
 package nodestore
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -162,4 +165,40 @@ func TestCheckpointOfATreeThatChangedItsKind(t *testing.T) {
 		checkDisk(t, store)
 		commitChange(kind, func(tree *BatchTree) { tree.Delete(key) })
 	}
+}
+
+// TestLeafStaysValidWhileACheckpointEncodesIt evicts an unsaved leaf and expires its snapshot from within the checkpoint's call of the
+// Fingerprinter, whose arguments alias that leaf. Freed memory is poisoned.
+func TestLeafStaysValidWhileACheckpointEncodesIt(t *testing.T) {
+	store, expected := openStore(t, newSmallOptions()), trie.NewValue([]byte("value"))
+	commitAndExpire := func(batch *Batch) *Snapshot {
+		snapshot, err := batch.Commit()
+		requireNoError(t, err)
+		store.ExpireBefore(snapshot)
+		store.recycler.recycleExpired(0)
+		return snapshot
+	}
+	var hasStarted atomic.Bool
+	encoding, resumed := make(chan trie.Value), make(chan struct{})
+	store.SetFingerprinter(engine.Fingerprinter{"tree": func(destination []engine.Fingerprint, _ []byte, value trie.Value) []engine.Fingerprint {
+		if !hasStarted.Swap(true) {
+			encoding <- value
+			<-resumed
+		}
+		return destination
+	}})
+	batch := store.NewBatch()
+	batch.Tree("tree", trie.Plain).Put([]byte("key"), expected)
+	snapshot := commitAndExpire(batch)
+	var group errgroup.Group
+	group.Go(func() error { return store.Checkpoint(snapshot, nil) })
+	value := <-encoding
+	requireNoError(t, evictLeaves(t.Context(), store, 0))
+	latest := commitAndExpire(store.NewBatch())
+	if isEvicted := latest.trees["tree"].root.Load().GetStub().Subtree.Load() == 0; !isEvicted || !bytes.Equal(value, expected) {
+		t.Errorf("isEvicted is %t and the checkpoint reads %x, expected true and %x", isEvicted, value, expected)
+	}
+	close(resumed)
+	requireNoError(t, group.Wait())
+	checkDisk(t, store)
 }

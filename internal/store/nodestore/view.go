@@ -213,3 +213,6 @@ func (v *View) Verify(ctx context.Context) error {
 func (s *Store) VerifySegments(ctx context.Context) error {
 	return engine.VerifySegments(ctx, s.segments)
 }
+
+// VerifyManifest returns ErrCorrupt if one of the two copies of the last checkpoint's manifest is damaged.
+func (s *Store) VerifyManifest() error { return s.segments.VerifyManifest() }

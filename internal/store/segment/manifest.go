@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -76,6 +77,24 @@ func (s *Set) readManifest() ([]manifestEntry, []byte, error) {
 		return nil, nil, err
 	}
 	return s.parseManifest(data)
+}
+
+// VerifyManifest returns ErrCorrupt unless both copies of the manifest are intact, where Open needs only one.
+func (s *Set) VerifyManifest() error {
+	path := s.fs.PathJoin(s.directory, ManifestName)
+	handle, err := s.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	data, err := io.ReadAll(handle)
+	if err != nil {
+		return err
+	}
+	if _, err := parseFrame(data); err != nil || !bytes.Equal(data[:len(data)/2], data[len(data)/2:]) {
+		return fmt.Errorf("%w: one of the two copies in %s is damaged; the replica's next checkpoint replaces both", ErrCorrupt, path)
+	}
+	return nil
 }
 
 // readIntactHalf returns the content of a copy of the manifest, or nil.

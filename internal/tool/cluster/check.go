@@ -101,7 +101,7 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 	if err := view.Verify(ctx); err != nil {
 		return err
 	}
-	if err := store.VerifySegments(ctx); err != nil {
+	if err := errors.Join(store.VerifySegments(ctx), store.VerifyManifest()); err != nil {
 		return err
 	}
 	fmt.Fprintln(output, "hashes:       the stored entries lead to that root")

@@ -45,12 +45,15 @@ func Verify(fileSystem vfs.FS, directory string) error {
 	return errors.Join(log.loadSegments(), log.Close())
 }
 
-// VerifyAll is Verify, and also checks the entries up to the checkpoint, which Open does not read.
+// VerifyAll is Verify, and also checks the entries up to the checkpoint, which Open does not read, and both slots of the end file.
 func VerifyAll(fileSystem vfs.FS, directory string) error {
 	log := &Log{fileSystem: fileSystem, directory: directory, isReadOnly: true}
 	err := log.loadSegments()
 	for index := 0; index < len(log.spans) && err == nil; index++ {
 		_, err = log.loadSpan(log.spans[index])
+	}
+	if err == nil && log.endFile != nil && log.endFile.HasInvalidSlot {
+		err = fmt.Errorf("%w: one of the two records in %s is damaged or torn; the replica's next append replaces it", ErrCorrupt, fileSystem.PathJoin(directory, endFileName))
 	}
 	return errors.Join(err, log.Close())
 }
