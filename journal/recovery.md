@@ -97,4 +97,4 @@ One-core replicas then copied only 18 MB/s, so the assumed rate is now 10 MiB/s 
 | Run both, and take the first to finish | Not built. It needs no estimate, but two stores' memory. |
 | Estimate, close the store and make one attempt (**chosen**) | After a failure the replica opens its own store again. It makes no second attempt until it has caught up: repeated ones [looped on a cold cache](fleet.md#1000-real-voters). |
 
-The replica must also be 4 s behind the newest certificate. That shows that a newer state exists, and that the quorum does not need this replica's signature.
+The replica must also be 4 s behind the newest certificate. That shows that a newer state exists. I also took it to show that the quorum does not need this replica, which [is false for one that returns](bugs/catch-up-waited-for-a-certificate.md).

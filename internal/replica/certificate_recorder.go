@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,9 @@ type certificateRecorder struct {
 	logger *slog.Logger
 	// recovered holds the certificates that the file had at the start, by height. It is immutable.
 	recovered map[uint64]*certificate.Certificate
-	pending   chan *certificate.Certificate
+	// addMutex keeps pending in ascending order of height.
+	addMutex sync.Mutex
+	pending  chan *certificate.Certificate
 	// commits has an element if the last committed entry may have changed.
 	commits chan struct{}
 	// highest is the highest known certificate, or nil. durableHeight is that of the highest synced one.
@@ -68,8 +71,20 @@ func (c *certificateRecorder) findRecovered(header *certificate.Header) *certifi
 	return nil
 }
 
-// addCertificate queues a verified certificate, from one goroutine. It does not block.
+// addQuorumCertificate takes a verified certificate, which may be far ahead of the execution and of its epoch.
+func (p *pipeline) addQuorumCertificate(verified *certificate.Certificate) {
+	p.certificates.addCertificate(verified)
+	for newest := &p.replica.quorumTimestamp; ; {
+		if known := newest.Load(); known >= verified.Header.Timestamp || newest.CompareAndSwap(known, verified.Header.Timestamp) {
+			return
+		}
+	}
+}
+
+// addCertificate queues a verified certificate. It does not block.
 func (c *certificateRecorder) addCertificate(verified *certificate.Certificate) {
+	c.addMutex.Lock()
+	defer c.addMutex.Unlock()
 	if verified.Header.Height <= c.getHighestHeader().Height {
 		return
 	}

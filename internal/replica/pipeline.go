@@ -149,11 +149,9 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore, certifi
 		ClusterID: roster.ClusterID, Self: r.config.Index, Key: r.keys.Signing, SignerSet: p.chain.GetSigners(), RecordPath: r.paths.Signed,
 		Send: r.network.Send, FindNextHop: r.network.FindNextHop, OnCertificate: p.publisher.addCertificate, OnFailure: p.fail, Logger: r.logger,
 		OnQuorum: func(verified *certificate.Certificate) {
-			certificates.addCertificate(verified)
-			timestamp := verified.Header.Timestamp
-			r.quorumTimestamp.Store(timestamp)
+			p.addQuorumCertificate(verified)
 			r.queue.ReportCertificate(time.Now())
-			r.flowWindow.AddCertificate(time.Now(), timestamp)
+			r.flowWindow.AddCertificate(time.Now(), verified.Header.Timestamp)
 		},
 	})
 	return p, err

@@ -36,13 +36,19 @@ func (m *replayMeter) addBlock(busyTime time.Duration) (meanTime time.Duration) 
 	return meanTime
 }
 
+func (p *pipeline) estimateSyncTime() time.Duration {
+	bytesPerSecond := int64(min(countProcessors(), maxSyncProcessorCount)) * syncBytesPerSecond
+	return syncSetupTime + time.Duration(p.store.GetStatistics().DiskBytes/bytesPerSecond)*time.Second
+}
+
 // checkReplaySpeed takes a block that has just been executed in busyTime. It returns errReplayIsSlower if
 // a state sync would end before the replay of the committed blocks. Either leaves the same new blocks.
 func (p *pipeline) checkReplaySpeed(block *checkedBlock, busyTime time.Duration) error {
 	r := p.replica
-	// A replica that the quorum needs is never behind the newest certificate.
+	// Only a certificate shows that a peer has a newer state. The log may be ahead of all replicas.
 	if lag := time.UnixMicro(r.quorumTimestamp.Load()).Sub(time.UnixMicro(block.Timestamp)); lag <= api.MaxReadyRootAge {
-		r.hasTriedSync = r.hasTriedSync && lag < 0
+		// Until the replica serves, the certificate may be from before the sync.
+		r.hasTriedSync = r.hasTriedSync && r.GetNewestRoot() == nil
 		return nil
 	}
 	// Blocks on a cold cache overstate the cost of the rest, and each sync leaves another cold cache.
@@ -50,9 +56,9 @@ func (p *pipeline) checkReplaySpeed(block *checkedBlock, busyTime time.Duration)
 		return nil
 	}
 	meanTime := p.replay.addBlock(busyTime)
-	replayTime := meanTime * time.Duration(max(p.node.GetStatus().Height, block.Height)-block.Height)
-	bytesPerSecond := int64(min(countProcessors(), maxSyncProcessorCount)) * syncBytesPerSecond
-	syncTime := syncSetupTime + time.Duration(p.store.GetStatistics().DiskBytes/bytesPerSecond)*time.Second
+	// A sync spares no block after the newest certificate.
+	targetHeight := min(p.node.GetStatus().Height, p.certificates.getHighestHeader().Height)
+	replayTime, syncTime := meanTime*time.Duration(max(targetHeight, block.Height)-block.Height), p.estimateSyncTime()
 	if replayTime <= syncTime {
 		return nil
 	}

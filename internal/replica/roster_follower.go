@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -26,6 +27,9 @@ const (
 
 // rosterFollower updates the roster from the membership proofs of other replicas. Execution does that too, but a replica
 // that has missed changes may need the current members before it can sync, fetch the log or finish its start-up check.
+//
+// The certificate of a proof also tells a replica how far it is behind. It hears no other that it can verify while the
+// quorum needs its signature, or before it has executed the changes that it has missed.
 type rosterFollower struct {
 	replica *Replica
 	// removed is closed once a peer has proven that this replica's removal is complete.
@@ -68,8 +72,7 @@ func (f *rosterFollower) run(ctx context.Context) error {
 		}
 		for _, peer := range peers {
 			calls.Go(func() {
-				request := binary.BigEndian.AppendUint64(nil, countRosterEntries(r.roster.Load()))
-				if proof := r.callPeer(ctx, peer, relay.ChannelMembership, request); len(proof) > 0 {
+				if proof := r.callPeer(ctx, peer, relay.ChannelMembership, f.encodeRequest()); len(proof) > 0 {
 					f.ReceiveIntroduction(proof, true)
 				}
 			})
@@ -108,14 +111,34 @@ func countRosterEntries(roster *membership.Roster) uint64 {
 	return uint64(len(roster.Changes) + len(roster.EpochCertificates))
 }
 
-// serveProof answers the request of run. The response is empty if the peer is a member and knows as much.
-func (f *rosterFollower) serveProof(_ context.Context, peer uint32, request []byte) ([]byte, error) {
-	if len(request) != 8 {
-		return nil, fmt.Errorf("membership request has %d bytes, expected 8", len(request))
+// encodeRequest returns countRosterEntries and the timestamp above which the replica needs a certificate, in 8 bytes each.
+func (f *rosterFollower) encodeRequest() []byte {
+	r, timestamp := f.replica, int64(math.MaxInt64)
+	if p := r.pipeline.Load(); p != nil && p.latest.Load() != nil {
+		timestamp = max(r.quorumTimestamp.Load(), p.latest.Load().Header.Timestamp) + api.MaxReadyRootAge.Microseconds()
 	}
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, countRosterEntries(r.roster.Load())), uint64(timestamp))
+}
+
+// hasCertificateAfter reports whether the proof of this replica has a certificate whose timestamp is above timestamp.
+func (f *rosterFollower) hasCertificateAfter(timestamp int64) bool {
+	p := f.replica.pipeline.Load()
+	if p == nil {
+		return false
+	}
+	root := p.checkpointer.getNewestCertified()
+	return root != nil && root.Header.Timestamp > timestamp
+}
+
+// serveProof answers the result of encodeRequest. The response is empty if the peer is a member and knows as much.
+func (f *rosterFollower) serveProof(_ context.Context, peer uint32, request []byte) ([]byte, error) {
+	if len(request) != 16 {
+		return nil, fmt.Errorf("membership request has %d bytes, expected 16", len(request))
+	}
+	entryCount, timestamp := binary.BigEndian.Uint64(request), int64(binary.BigEndian.Uint64(request[8:]))
 	roster := f.replica.roster.Load()
 	members, err := roster.ListMembers()
-	if err != nil || binary.BigEndian.Uint64(request) >= countRosterEntries(roster) && members[peer].Role != membership.Removed {
+	if err != nil || entryCount >= countRosterEntries(roster) && members[peer].Role != membership.Removed && !f.hasCertificateAfter(timestamp) {
 		return nil, err
 	}
 	return f.GetIntroduction(), nil
@@ -163,6 +186,10 @@ func (f *rosterFollower) ReceiveIntroduction(data []byte, isFromPeer bool) {
 	if err != nil {
 		r.logger.Debug("ignored a membership proof", "error", err) // A replica that is further behind sends those.
 		return
+	}
+	// Only a peer is known to follow the same restore.
+	if p := r.pipeline.Load(); p != nil && isFromPeer {
+		p.addQuorumCertificate(proven.Metadata.Certificate)
 	}
 	isExtended, err := r.extendRoster(proven.Changes, proven.Metadata.Transitions)
 	if isExtended && err == nil {
