@@ -15,7 +15,7 @@ So they are no longer rare: execution now prefetches them for a whole block, and
 | What the position holds | The sequence number, and a hash chain over all entries and outcomes | The number alone. An app that is restored from a phone's backup has an old counter, so its next entries would count as applied and be dropped silently. With the chain that is `ErrOutboxDiverged`. |
 | A rejected entry | A second write moves the position past it, and stores the reason there | Dropping it at the rejection. An attempt from before a kill can still be in the network, and apply once its condition holds again. |
 | Writes in flight | 8 in one request, each conditional on its predecessor | One, which takes a round trip and a block for each entry. No write follows a skip before the skip is stored, so the position needs only the last outcome. |
-| When documents are encoded | At `Enqueue`, by the stored schema | At `Flush`. That needs a second, schema-free encoding of Go values, and reports a text that is too long a day later. Layouts already reject a write whose fields have moved. |
+| When documents are encoded | At `Enqueue`, by the stored schema. That lost entries, and was [replaced](outbox-attempts.md). | At `Flush`. That needs a second, schema-free encoding of Go values, and reports a text that is too long a day later. Layouts already reject a write whose fields have moved. |
 | Delivering outcomes | A callback before the entry is removed | A returned list, which a kill loses together with the only record of a rejection |
 | An empty outbox | Keeps its position | Deleting it. The first write of the outbox would then be valid again. |
 | Records | One for each entry, a head that commits, and a marker without which a lost head would look like a new outbox | One for the whole queue, which makes n entries cost n² bytes. Nothing is cached in memory, so a `Save` that fails after it took effect needs no repair. |
