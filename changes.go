@@ -218,39 +218,26 @@ func (c *Client) newChangePage(result *Result) (*ChangePage, error) {
 	return page, nil
 }
 
-// adaptChangeWindow returns the window for the page after one that took duration. A follower that is behind doubles it
-// for as long as that leaves most of timeout, so that its rate depends on the bandwidth and not on the round trip.
-func adaptChangeWindow(window int, hasMore bool, duration, timeout time.Duration) int {
-	switch {
-	case duration > timeout/4:
-		return window / 2
-	case hasMore && duration < timeout/8:
-		return min(max(2*window, 1), changes.MaxWindow)
-	default:
-		return window
-	}
-}
-
 // FollowChanges yields the consecutive pages of query, and waits for each new change without polling. While
 // nothing changes, it yields an empty page after each Options.MaxWait, whose Position is worth saving too.
-// It ends with the first error, which is that of ctx if that ends. An enlarged page that times out is first requested again at the usual size.
+// It ends with the first error, which is that of ctx if that ends. A page that times out is first requested again with one change.
 func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq2[*ChangePage, error] {
 	query.Collections = slices.Clone(query.Collections)
 	return func(yield func(*ChangePage, error) bool) {
 		next, waiter := query, changeWaiter{client: s.client, request: api.WaitRequest{Collections: query.Collections}}
-		for window := 1; ; {
-			start := time.Now()
+		for sizer := (changePageSizer{size: 2 * plainPageSize}); ; {
+			start, window := time.Now(), sizer.getWindow()
+			next.Limit = sizer.getLimit(query.Limit)
 			page, err := s.readChanges(ctx, next, &window)
-			duration, timeout := time.Since(start), s.client.options.Timeout
-			if err != nil && window > 0 && duration > timeout/4 {
-				window = 0 // The link may carry only the smallest page in time.
+			duration, budget := time.Since(start), min(s.client.options.Timeout, time.Duration(s.maxAge.Load()))
+			if err != nil && sizer.addFailure(duration, budget) {
 				continue
 			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			window = adaptChangeWindow(window, page.HasMore, duration, timeout)
+			sizer.addPage(window, page.HasMore, duration, budget)
 			height, hasMore, hasChanges := page.Height, page.HasMore, len(page.Changes) > 0
 			if next.After = page.Position; !yield(page, nil) {
 				return

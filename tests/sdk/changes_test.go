@@ -1,8 +1,11 @@
 package sdk
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -10,6 +13,53 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
+
+func TestFollowerKeepsMostOfASlowLinksRate(t *testing.T) {
+	const changeCount = 1500
+	for _, link := range []struct{ latency, timePerChange, timeout time.Duration }{
+		{0, 6 * time.Millisecond, 0}, {0, 200 * time.Millisecond, 0}, {1400 * time.Millisecond, 6 * time.Millisecond, 0}, {0, 20 * time.Millisecond, time.Minute},
+	} {
+		t.Run(fmt.Sprint(link), func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				var puts []proofjoin.Operation
+				for index := range changeCount {
+					if puts = append(puts, putProfile(fmt.Sprint(index), "")); len(puts) == 500 {
+						cluster.apply(puts...)
+						puts = nil
+					}
+				}
+				cluster.interceptPath(api.ChangesPath, func(request exchange) ([]byte, error) {
+					decoded, block := decode[api.ChangesRequest](t, request.body), cluster.getBlock(0)
+					var page changes.Page
+					body, err := prove(block, decoded.Root.KnownHeight, new(api.Fingerprints), func(prover trie.Reader) (err error) {
+						if err = prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, trie.AllParts); err == nil {
+							page, err = changes.Read(prover, block.schema, block.header.Height, &decoded.Request)
+						}
+						return err
+					})
+					select {
+					case <-time.After(link.latency + time.Duration(len(page.Changes))*link.timePerChange):
+						return body, err
+					case <-request.ctx.Done():
+						return nil, request.ctx.Err()
+					}
+				})
+				start, count := time.Now(), 0
+				for page, err := range cluster.openSession(proofjoin.Options{Timeout: link.timeout}).FollowChanges(t.Context(), proofjoin.ChangeQuery{Collections: []string{"profiles"}}) {
+					requireSuccess(t, err)
+					if count += len(page.Changes); !page.HasMore {
+						break
+					}
+				}
+				// One page times out, and about 15 follow it.
+				limit := cmp.Or(link.timeout, 10*time.Second) + 20*link.latency + 3*changeCount*link.timePerChange/2
+				if duration := time.Since(start); count < changeCount || duration > limit {
+					t.Errorf("on the link %+v, %d changes took %v, expected %d within %v", link, count, duration, changeCount, limit)
+				}
+			})
+		})
+	}
+}
 
 func TestFollowerAdvancesIfOnlyPagesWithoutAWindowArrive(t *testing.T) {
 	for name, failPage := range map[string]func(exchange) error{

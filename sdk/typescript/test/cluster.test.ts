@@ -1096,8 +1096,8 @@ test("a client that uses cluster.json learns of a new replica, and one with its 
 
 test("a follower that is behind doubles its pages", async () => {
   const writer = await createUser("prolific");
-  // With this timeout, no page counts as slow.
-  const session = openClient({ timeoutMs: 3_600_000 }).createSession();
+  // With these limits, no page counts as slow.
+  const session = openClient({ timeoutMs: 3_600_000, maxAgeMs: 3_600_000 }).createSession();
   const { height } = await session.write(writer, [putProfile("prolific", "", "")]);
   for (let start = 0; start < 4500; start += 500)
     await session.write(
@@ -1116,7 +1116,7 @@ test("a follower whose enlarged page times out requests the smallest one", async
   const { height } = await adminSession.write(admin, [putProfile("narrow", "Narrow", "")]);
   const dropEnlargedPages: Fetch = (url, init) => {
     // The request ends with the flags, the limit and the number of collections.
-    const isEnlarged = url.includes("/v1/changes?") && init.body.at(-3) !== 0;
+    const isEnlarged = url.includes("/v1/changes?") && (init.body.at(-3) !== 0 || init.body.at(-2) !== 1);
     return isEnlarged ? new Promise(() => {}) : fetch(url, init);
   };
   const startTime = performance.now();

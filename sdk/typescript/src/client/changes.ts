@@ -14,6 +14,7 @@ import {
   readStatus,
 } from "../verifier/changes.js";
 import { formatTimestamp } from "../verifier/value.js";
+import { ChangePageSizer, PLAIN_PAGE_SIZE } from "./change_page_size.js";
 import type { Deadline } from "./deadline.js";
 import type { FreshScope, ProofInfo, QueryReader } from "./reader.js";
 
@@ -121,37 +122,16 @@ export function copyChangeQuery(query: ChangeQuery): ChangeQuery {
   return { after, collections: collections?.slice(), omitDocuments, limit };
 }
 
-const MAX_WINDOW = 8;
-
-/**
- * The size of a follower's next page. One that is behind doubles it for as long as that leaves most of the timeout, so that its
- * rate depends on the bandwidth and not on the round trip.
- */
-export class ChangeWindow {
-  constructor(public size: number) {}
-
-  addPage(hasMore: boolean, durationMs: number, timeoutMs: number): void {
-    if (durationMs > timeoutMs / 4) this.size = Math.floor(this.size / 2);
-    else if (hasMore && durationMs < timeoutMs / 8) this.size = Math.min(Math.max(2 * this.size, 1), MAX_WINDOW);
-  }
-
-  /** Returns whether to request a failed page again, because the link may carry only the smallest page in time. */
-  addFailure(durationMs: number, timeoutMs: number): boolean {
-    if (this.size === 0 || durationMs <= timeoutMs / 4) return false;
-    this.size = 0;
-    return true;
-  }
-}
-
 export async function readChangePage(
   reader: QueryReader,
   scope: FreshScope,
   clusterId: string,
   query: ChangeQuery,
   deadline: Deadline,
-  window = new ChangeWindow(0),
+  sizer = new ChangePageSizer(PLAIN_PAGE_SIZE),
 ): Promise<ChangePage> {
-  const { after, collections = [], omitDocuments = false, limit = 0 } = query;
+  const { after, collections = [], omitDocuments = false } = query;
+  const limit = sizer.getLimit(checkCount(query.limit ?? 0, MAX_LIMIT, "limit"));
   const text = String(after ?? "");
   checkCount(collections.length, MAX_COLLECTION_COUNT, "the number of collections");
   const oldest = formatPosition({ height: 0, sequence: 0 }, clusterId);
@@ -159,8 +139,8 @@ export async function readChangePage(
     after: text === "" || text === oldest ? undefined : parsePosition(text, clusterId),
     collections,
     omitsDocuments: omitDocuments,
-    limit: checkCount(limit, MAX_LIMIT, "limit"),
-    window: window.size,
+    limit,
+    window: sizer.window,
   };
   const attempt = { isProven: false };
   const reading = reader.readChanges(scope, request, deadline, (schema, proof, height) => {
@@ -180,9 +160,9 @@ export async function readChangePage(
   });
   // The entries that a page's lookups load from disk can be too large for the replicas, and the stream must still advance.
   return reading.catch((error: unknown) => {
-    if (attempt.isProven || (limit === 1 && window.size === 0) || !hasErrorCode(error, "invalid_request")) throw error;
-    if (window.size > 0) {
-      window.size = 0;
+    if (attempt.isProven || (limit === 1 && sizer.window === 0) || !hasErrorCode(error, "invalid_request")) throw error;
+    if (sizer.window > 0) {
+      sizer.clearWindow();
       return readChangePage(reader, scope, clusterId, query, deadline);
     }
     return readChangePage(reader, scope, clusterId, { ...query, limit: Math.ceil((limit || MAX_LIMIT) / LIMIT_DIVISOR) }, deadline);

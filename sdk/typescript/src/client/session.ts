@@ -17,8 +17,9 @@ import { decodeHex, type Key } from "../write/key.js";
 import type { Operation } from "../write/operation.js";
 import type { SignerKey } from "../write/signer.js";
 import { type SignedWrite, WRITE_ID_BYTES } from "../write/write.js";
+import { ChangePageSizer, PLAIN_PAGE_SIZE } from "./change_page_size.js";
 import { ChangeWaiter } from "./change_waiter.js";
-import { type ChangePage, type ChangeQuery, ChangeWindow, copyChangeQuery, readChangePage } from "./changes.js";
+import { type ChangePage, type ChangeQuery, copyChangeQuery, readChangePage } from "./changes.js";
 import type { Connection } from "./connection.js";
 import { type CallOptions, checkPositive } from "./options.js";
 import type { FreshScope, HeightScope, ProvenAnswer, QueryResult } from "./reader.js";
@@ -79,7 +80,7 @@ export class Session implements Querier {
 
   /** Returns the verified page of the change stream that starts at `query.after`. */
   readChanges(query: ChangeQuery = {}, options: CallOptions = {}): Promise<ChangePage> {
-    return this.readWindowOfChanges(query, options, new ChangeWindow(0));
+    return this.readWindowOfChanges(query, options);
   }
 
   /**
@@ -224,30 +225,30 @@ export class Session implements Querier {
     }
   }
 
-  private readWindowOfChanges(query: ChangeQuery, options: CallOptions, window: ChangeWindow): Promise<ChangePage> {
+  private readWindowOfChanges(query: ChangeQuery, options: CallOptions, sizer?: ChangePageSizer): Promise<ChangePage> {
     const { connection, reader } = this.services;
     const clusterId = connection.trust.manifest.cluster_id.toLowerCase();
     return connection.runWithDeadline(options, (deadline) =>
-      readChangePage(reader, this.createScope(), clusterId, copyChangeQuery(query), deadline, window),
+      readChangePage(reader, this.createScope(), clusterId, copyChangeQuery(query), deadline, sizer),
     );
   }
 
   private async *generatePages(query: ChangeQuery, options: CallOptions): AsyncGenerator<ChangePage, void> {
     const waiter = new ChangeWaiter(this.services.connection, undefined, query.collections);
-    const window = new ChangeWindow(1);
+    const sizer = new ChangePageSizer(2 * PLAIN_PAGE_SIZE);
     const { timeoutMs } = this.services.connection.limits;
     for (let { after } = query; ;) {
-      const startTime = performance.now();
+      const [startTime, budgetMs] = [performance.now(), Math.min(timeoutMs, this.maxAgeMs)];
       let page: ChangePage | undefined;
       try {
-        page = await ignoreAbort(this.readWindowOfChanges({ ...query, after }, options, window), options);
+        page = await ignoreAbort(this.readWindowOfChanges({ ...query, after }, options, sizer), options);
       } catch (error) {
-        if (window.addFailure(performance.now() - startTime, timeoutMs)) continue;
+        if (sizer.addFailure(performance.now() - startTime, budgetMs)) continue;
         throw error;
       }
       if (!page) return;
       const { height, hasMore } = page;
-      window.addPage(hasMore, performance.now() - startTime, timeoutMs);
+      sizer.addPage(hasMore, performance.now() - startTime, budgetMs);
       const hasChanged = page.changes.length > 0;
       after = page.position;
       yield page;
