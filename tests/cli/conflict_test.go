@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -78,5 +79,24 @@ func TestTwoCopiesOfAVoterAreAConflictWithEvidence(t *testing.T) {
 	for _, endpoint := range endpoints {
 		s.requireFailure("conflicting certificates", "feed $C --topic go --session session.json --endpoints "+endpoint)
 		s.requireFailure("conflicting certificates", "put $A posts id=p1 owner=admin topic=go text=a --session session.json --endpoints "+endpoint)
+	}
+}
+
+// Headers that are over one height apart, in the order of their timestamps, fit one history. See journal/unfixable-limits.md.
+func TestKnownIssueSessionAcceptsTwoHistoriesAtDistantHeights(t *testing.T) {
+	t.Parallel()
+	s, endpoints := startTwoCopies(t)
+	s.run("put $A posts id=p1 owner=admin topic=go text=a --session session.json --endpoints " + endpoints[0])
+	query := func(arguments string) map[string]any { return s.runJSON("query $C "+arguments, `{"collection": "posts"}`) }
+	first := query("--session session.json --endpoints " + endpoints[0])
+	clustertest.WaitUntil(t, "the other copy has passed the session", func() error {
+		if height, minHeight := query("--endpoints " + endpoints[1])["height"].(float64), first["height"].(float64)+5; height < minHeight {
+			return fmt.Errorf("its height is %v, expected at least %v", height, minHeight)
+		}
+		return nil
+	})
+	second := query("--session session.json --endpoints " + endpoints[1])
+	if len(first["page"].([]any)) != 1 || len(second["page"].([]any)) != 0 {
+		t.Errorf("the session has read %v and then %v, expected its post and then none", first["page"], second["page"])
 	}
 }

@@ -273,3 +273,24 @@ func TestQueryCommandRefusesAJoinThatHidesAField(t *testing.T) {
 		requireNoError(t, err)
 	}
 }
+
+// Each write equals a deliberate removal. See journal/hidden-fields.md.
+func TestKnownIssueRowCopiedWithoutItsHiddenFieldsRemovesThem(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1})
+	query := proofjoin.From("posts").Join("quote", proofjoin.From("posts").Where("id", proofjoin.Equal, proofjoin.Parent("quote"))).Build()
+	readRow := func() proofjoin.Row {
+		result, err := f.session.Query(t.Context(), query)
+		requireNoError(t, err)
+		return result.Page().At(0)
+	}
+	for name, newOperation := range map[string]func(string, any) proofjoin.Operation{"Put": proofjoin.Put, "Update": proofjoin.Update} {
+		f.mustWrite(f.admin, proofjoin.Put("posts", proofjoin.Fields{"id": "p", "owner": "ann", "topic": "t", "text": "x", "quote": "absent"}))
+		row := readRow().Decode().(map[string]any)
+		delete(row, "$fields")
+		f.mustWrite(f.admin, newOperation("posts", row))
+		if quote, isPresent := readRow().Fields()["quote"]; isPresent {
+			t.Errorf("quote is %v after %s, expected it to be removed", quote, name)
+		}
+	}
+}
