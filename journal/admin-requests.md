@@ -59,7 +59,7 @@ Admins get 24 leases, as one address does, because finished exports hold up to 2
 ## What remains
 
 Relaying is still possible among the replicas behind one load balancer, and from one that clients know by another name than its endpoint. Each credential is good for one request of the export's own
-at each replica, and keeps one lease for a minute.
+at each replica, and keeps one lease for a minute. [unfixable-limits.md](unfixable-limits.md#a-relayed-credential) has what that adds up to.
 
 ## Cost
 

@@ -33,6 +33,23 @@ The first writers ignored a value there if a join can have it, and refused any o
 
 An app must remove every other join before a write anyway. So an admin's new field still stops no installed app: that app already removes the key.
 
+## A copy without `$fields`
+
+An app that drops `$fields` and keeps the join's `null` removes the field. [Four candidates](prototypes/absent-join.patch) changed only a row whose join is absent and hides a present field.
+Each ran in Go and in TypeScript against a replica, with programs that follow the manual of 39b53940 and programs that lose the field.
+
+| The join's key | Test for `null` | Deliberate `quote: null` | `update` without `$fields` | `put` without `$fields` | `put` without either key |
+|---|---|---|---|---|---|
+| `null`, as now | Right | Removes | **Lost** | **Lost** | **Lost** |
+| Omitted | Right in Go; **throws** in TypeScript | Removes | Kept | **Lost** | **Lost** |
+| `false` | **Panics** in Go; **takes it for a row** in TypeScript | Removes | Refused | Refused | **Lost** |
+| A nil map, in Go only | **Takes it for a row** | Removes | Refused | Refused | **Lost** |
+| `null`, and the client then refuses that field's `null` outside `$fields` | Right | **Refused** | Refused | Refused | **Lost** |
+
+None was kept. Each breaks a program that follows the manual, and only at its first dangling reference, so after its tests have passed. Go's comparison with nil survives the omitted key, but the same map
+is the JSON of `Result` and of `query`, for which the specification promises `null`. And none stops the last column, which is what an app does that removes the joins and copies a fixed list of names.
+The only complete fix makes such a query an error, so that an admin's new field stops installed apps. `TestKnownIssueRowCopiedWithoutItsHiddenFieldsRemovesThem` shows the loss.
+
 ## What remains
 
 - An app that drops `$fields` and keeps the join's `null` still removes the field. That write equals a deliberate removal, so no writer can refuse it. The script that found the bug does so: it copies
