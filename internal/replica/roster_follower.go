@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
-	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/replication/relay"
 	"github.com/proofjoin/proofjoin/internal/replication/statesync"
@@ -37,11 +36,16 @@ type rosterFollower struct {
 	reportRemoval func()
 	// extended has a value after a proof has extended the roster.
 	extended chan struct{}
+	// rollbacks has an error of checkRollback.
+	rollbacks chan error
 }
 
 func newRosterFollower(r *Replica) *rosterFollower {
 	removed := make(chan struct{})
-	return &rosterFollower{replica: r, removed: removed, reportRemoval: sync.OnceFunc(func() { close(removed) }), extended: make(chan struct{}, 1)}
+	return &rosterFollower{
+		replica: r, removed: removed, reportRemoval: sync.OnceFunc(func() { close(removed) }),
+		extended: make(chan struct{}, 1), rollbacks: make(chan error, 1),
+	}
 }
 
 // run asks peers for proofs whenever the replica needs them, until ctx ends, the replica is removed, or the roster
@@ -56,6 +60,8 @@ func (f *rosterFollower) run(ctx context.Context) error {
 		select {
 		case <-time.After(interval):
 		case <-f.extended:
+		case err := <-f.rollbacks:
+			return err
 		case <-f.removed:
 			return r.eraseKeys(ctx)
 		case <-ctx.Done():
@@ -65,7 +71,7 @@ func (f *rosterFollower) run(ctx context.Context) error {
 			return err
 		}
 		var peers []uint32
-		if interval = rosterPollInterval; r.isSoleVoter() && r.node.Load().GetStatus().Phase == consensus.PhaseChecking {
+		if interval = rosterPollInterval; r.isCheckingAsSoleVoter() {
 			peers, interval = r.listPeerIndexes(), soleVoterPollInterval
 		} else if f.NeedsIntroduction() {
 			peers = r.selectRandomPeer()
@@ -114,7 +120,9 @@ func countRosterEntries(roster *membership.Roster) uint64 {
 // encodeRequest returns countRosterEntries and the timestamp above which the replica needs a certificate, in 8 bytes each.
 func (f *rosterFollower) encodeRequest() []byte {
 	r, timestamp := f.replica, int64(math.MaxInt64)
-	if p := r.pipeline.Load(); p != nil && p.latest.Load() != nil {
+	if node := r.node.Load(); node != nil && r.isCheckingAsSoleVoter() {
+		timestamp = node.GetStatus().Timestamp // For checkRollback.
+	} else if p := r.pipeline.Load(); p != nil && p.latest.Load() != nil {
 		timestamp = max(r.quorumTimestamp.Load(), p.latest.Load().Header.Timestamp) + api.MaxReadyRootAge.Microseconds()
 	}
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, countRosterEntries(r.roster.Load())), uint64(timestamp))
@@ -204,5 +212,10 @@ func (f *rosterFollower) ReceiveIntroduction(data []byte, isFromPeer bool) {
 		r.logger.Warn("cannot update the roster", "error", err)
 	} else if isFromPeer && proven.ShowsRemoval(roster.Genesis, r.config.Index) {
 		f.reportRemoval()
+	} else if err := r.checkRollback(proven.Metadata.Certificate.Header.Height); err != nil && isFromPeer {
+		select {
+		case f.rollbacks <- err:
+		default:
+		}
 	}
 }

@@ -19,6 +19,28 @@ func (r *Replica) isSoleVoter() bool {
 	return status.IsSoleVoter && !lacksCertifiedEpochEnd(status, roster)
 }
 
+// isCheckingAsSoleVoter reports whether isSoleVoter holds, and the start-up check has not ended.
+func (r *Replica) isCheckingAsSoleVoter() bool {
+	node := r.node.Load()
+	return node != nil && r.isSoleVoter() && node.GetStatus().Phase == consensus.PhaseChecking
+}
+
+// checkRollback returns an error if this replica is the only voter, and its log ends below certifiedHeight. It stores each
+// block before it signs it, so the log is then an old copy. It cannot take the blocks from a non-voter, which could forge them.
+func (r *Replica) checkRollback(certifiedHeight uint64) error {
+	node := r.node.Load()
+	// A replica that has lost its log cannot lead, and may still find that log intact.
+	if node == nil || !r.isSoleVoter() || node.GetStatus().Phase == consensus.PhaseJoining {
+		return nil
+	}
+	// After an error, the next proof repeats the check.
+	if lastHeight, err := node.ReadLastHeight(); err == nil && lastHeight < certifiedHeight {
+		return fmt.Errorf("%w: the log ends at height %d, but a non-voter has this voter's certificate of height %d, so the data directory is an old copy; "+
+			"put back the newer one, or back up that non-voter and restore", certifier.ErrDiverged, lastHeight, certifiedHeight)
+	}
+	return nil
+}
+
 // lacksCertifiedEpochEnd reports whether the log lacks a change of the voters for which roster has a certificate.
 func lacksCertifiedEpochEnd(status consensus.Status, roster *membership.Roster) bool {
 	certifiedCount := len(roster.EpochCertificates)

@@ -135,3 +135,27 @@ func TestNewClusterRecoversTheDataOfASoleVoterThatCertifiedAFutureTime(t *testin
 	})
 	f.startClusterFromBackup(f.takeBackup()).requireAcknowledged(0)
 }
+
+func TestSoleVoterOnAnOldCopyStopsWhileANonVoterHasLaterBlocks(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, NonVoting: 1})
+	rollBack := f.copyReplicaDirectory(f.Replicas[0].DataDirectory())
+	// A crash leaves certified blocks above the stored commit, which are no rollback.
+	for range 2 {
+		f.requireAcknowledged(1)
+		f.Replicas[0].Kill()
+		f.startReplicas(0)
+	}
+	f.requireAcknowledged(1)
+	f.Replicas[0].Kill()
+	rollBack()
+	requireNoError(t, f.Replicas[0].Start())
+	f.waitForReason(0, "the data directory is an old copy")
+	path := filepath.Join(t.TempDir(), "backup")
+	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Replicas[1].Directory, path)
+	f.Kill()
+	f.removeData(0, 1)
+	mustRunCommand(t, "restore", "--dir", f.Directory, path)
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0, 1)
+}

@@ -26,6 +26,16 @@ func (n *Node) VisitLogTail(position Position, visit func(height uint64, payload
 	}
 }
 
+// ReadLastHeight returns the height of the last block in the log, committed or not.
+func (n *Node) ReadLastHeight() (uint64, error) {
+	n.mutex.Lock()
+	committed := n.committed
+	n.mutex.Unlock()
+	lastHeight := committed.Height
+	err := n.VisitLogTail(committed, func(height uint64, _ []byte, _ bool) { lastHeight = height })
+	return lastHeight, err
+}
+
 // ReadBlockAfter is ReadBlock on the log of n. It does not affect NextBlock.
 func (n *Node) ReadBlockAfter(position, committed Position) (Block, bool, error) {
 	return ReadBlock(n.log, &position, committed, 0)
