@@ -87,7 +87,9 @@ func TestKnownIssueSessionAcceptsTwoHistoriesAtDistantHeights(t *testing.T) {
 	t.Parallel()
 	s, endpoints := startTwoCopies(t)
 	s.run("put $A posts id=p1 owner=admin topic=go text=a --session session.json --endpoints " + endpoints[0])
-	query := func(arguments string) map[string]any { return s.runJSON("query $C "+arguments, `{"collection": "posts"}`) }
+	query := func(arguments string) map[string]any {
+		return s.runJSON("query $C "+arguments, `{"collection": "posts"}`)
+	}
 	first := query("--session session.json --endpoints " + endpoints[0])
 	clustertest.WaitUntil(t, "the other copy has passed the session", func() error {
 		if height, minHeight := query("--endpoints " + endpoints[1])["height"].(float64), first["height"].(float64)+5; height < minHeight {
