@@ -33,7 +33,7 @@ It passed 300 seeds (`-stress-seeds`), before and after the [merges](index-size.
 | An evicted leaf is freed although a held version shares its fragments | **Passes** | Fails |
 | A checkpoint encodes unsaved leaves without a pin of the latest snapshot | **Passes** | **Passes** |
 
-**No test covers the last.** It needs an eviction, a commit and an expiry within the encoding of one leaf.
+The last needs an eviction, a commit and an expiry within the encoding of one leaf. `TestLeafStaysValidWhileACheckpointEncodesIt` pauses a checkpoint there, and fails with that mutation.
 
 `TestFlippedByteNeverGivesWrongData` changes each byte of each file of a small store, and a sample of the padding. It reads all entries, makes the cleaner and a checkpoint rewrite everything, and reads again.
 Either all three steps report corruption, or none does and every value is right. It fails if the checksum is ignored.

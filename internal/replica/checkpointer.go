@@ -173,6 +173,7 @@ func (c *checkpointer) saveLocked(root *Root) error {
 	c.height.Store(root.Header.Height)
 	c.lastDuration.Store(int64(time.Since(start)))
 	c.setStored(root.certificate, root.position, root.chain)
+	c.leases.removeExpired(time.Now())
 	c.pipeline.node.ReportCheckpoint(root.position)
 	c.pipeline.replica.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())
 	return nil

@@ -190,8 +190,8 @@ func (t *leaseTable) holdLog(held *lease, hold func() (release func())) {
 	}
 }
 
-// removeExpired ends the unused leases, and those that clients hold beyond their disk space. It runs before each periodic checkpoint,
-// and only checkpoints remove segments.
+// removeExpired ends the unused leases, and those that clients hold beyond their disk space. It runs after each checkpoint,
+// because only checkpoints remove segments.
 func (t *leaseTable) removeExpired(now time.Time) {
 	t.remove(func(held *lease) bool {
 		maps.DeleteFunc(held.lastUseByHolder, func(_ any, lastUse time.Time) bool { return now.Sub(lastUse) > leaseTimeout })
@@ -202,8 +202,8 @@ func (t *leaseTable) removeExpired(now time.Time) {
 	}
 }
 
-// dropExcessClient takes one client from one lease, and returns true, if the leases that only clients hold keep more than one
-// state's size of deleted data on disk. That is the oldest such lease of the address with the most, so one client's leases end
+// dropExcessClient takes one client from one lease, and returns true, if the leases that only clients hold keep more deleted
+// data on disk than one state. That is the oldest such lease of the address with the most, so one client's leases end
 // before those of others.
 func (t *leaseTable) dropExcessClient() bool {
 	t.mutex.Lock()

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -131,7 +130,7 @@ func TestClientsCannotTakeTheLeasesOfAdmins(t *testing.T) {
 	requireNoError(t, err)
 }
 
-// TestStaggeredLeasesOfClientsRetainOneState rewrites the whole state between two leases of one client.
+// TestStaggeredLeasesOfClientsRetainOneState rewrites a quarter of the state between two leases of one client, and later all of it.
 func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
 	const valueCount, valueBytes = 20, 100_000
 	p, publishRoot := newLeasingPipeline(t)
@@ -155,16 +154,13 @@ func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
 		publishRoot(height)
 		_, err = p.replica.SelectRoot(&api.RootSelector{Lease: true, MinHeight: height}, holder)
 		requireNoError(t, err)
-		leases.removeExpired(time.Now())
 		return height
 	}
 	adminHeight := takeLease(admin, valueCount)
-	takeLease(client, valueCount)
-	takeLease(client, 0)
-	takeLease(client, 0)
 	otherHeight := takeLease(other, 0)
-	takeLease(client, valueCount)
-	takeLease(client, valueCount/4)
+	for range 10 {
+		takeLease(client, valueCount/4)
+	}
 	if leases.renewAtHeight(other.getHolder(), otherHeight) == nil {
 		t.Error("the leases of one client ended the only one of another")
 	}

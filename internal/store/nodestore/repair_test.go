@@ -331,3 +331,23 @@ func TestScrubberKeepsItsRate(t *testing.T) {
 		}
 	})
 }
+
+// TestKnownIssueLeafVersionThatNoPeerRetainsIsNotRepaired has two stores at different checkpoints. Each loses another leaf, both of which
+// were rewritten between those. So neither can supply a whole state, although the newer one has a version of the older one's leaf.
+func TestKnownIssueLeafVersionThatNoPeerRetainsIsNotRepaired(t *testing.T) {
+	expected, keys := newNumberModel(100), [][]byte{getNumberKey(1), getNumberKey(90)}
+	older := loadStore(t, newSmallOptions(), expected)
+	for _, key := range keys {
+		expected[1][string(key)] = trie.NewValue([]byte("later"))
+	}
+	stores := []*Store{older, loadStore(t, newSmallOptions(), expected)}
+	for index, store := range stores {
+		damageLeaf(t, store, keys[index])
+		requireNoError(t, store.Close())
+	}
+	for index, store := range stores {
+		peerFS := stores[1-index].options.FS
+		reopened := openStore(t, withPeers(store.options, func(request []byte) ([]byte, error) { return ReadSubtreeAt(peerFS, "store", request) }))
+		requireErrorIs(t, openView(t, reopened).Verify(t.Context()), engine.ErrUnrepaired)
+	}
+}

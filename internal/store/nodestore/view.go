@@ -60,22 +60,23 @@ func (s *Store) OpenView() (*View, error) {
 	return view, nil
 }
 
-// ExceedsRetentionLimit reports whether views, which are open views of one store, keep more removed segments on disk than the
-// largest of them has in all, and than the garbage that any store may have. That is never so for a single view.
+// ExceedsRetentionLimit reports whether views, which are open views of one store, together keep more removed segments on disk than
+// any one of them does, than the live records take, and than the garbage that any store may have.
 func ExceedsRetentionLimit(views []*View) bool {
-	if len(views) == 0 {
+	if len(views) <= 1 {
 		return false
 	}
 	s := views[0].snapshot.store
-	retentions := make([]*segment.Retention, len(views))
+	var liveBytes int64
+	for _, state := range s.space.describeSegments(s.segments.ListSealed()) {
+		liveBytes += state.getLiveBytes()
+	}
+	retentions, maxBytes := make([]*segment.Retention, len(views)), max(liveBytes, s.cleaner.getMinGarbageBytes())
 	for index, view := range views {
 		retentions[index] = view.retention
+		maxBytes = max(maxBytes, s.segments.MeasureRemoved(retentions[index:][:1]))
 	}
-	removedBytes, maxBytes := s.segments.MeasureRemoved(retentions), s.cleaner.getMinGarbageBytes()
-	for _, retention := range retentions {
-		maxBytes = max(maxBytes, retention.GetByteCount())
-	}
-	return removedBytes > maxBytes
+	return s.segments.MeasureRemoved(retentions) > maxBytes
 }
 
 func (v *View) buildRoot(tree *indexlog.Tree) node.Root {

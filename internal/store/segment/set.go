@@ -240,14 +240,6 @@ type Retention struct {
 	files   []*file
 }
 
-// GetByteCount returns the present size of the segments of r.
-func (r *Retention) GetByteCount() (byteCount int64) {
-	for _, retained := range r.files {
-		byteCount += retained.writtenBytes.Load()
-	}
-	return byteCount
-}
-
 // Retain retains the last commit.
 func (s *Set) Retain() *Retention {
 	s.mutex.Lock()
