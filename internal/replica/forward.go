@@ -17,12 +17,23 @@ import (
 // The first byte of a message of relay.ChannelWrites.
 const (
 	// kindRequest goes to the leader. It has a request id of 8 bytes, 1 if the sender's gate is limiting or else 0, the milliseconds until the call's deadline or 0,
-	// the number and the indexes of the unauthorized writes as uvarints, the same for the writes of recovery keys, and a state.Block.
+	// flow.Origin.FirstIndex, the number and the indexes of the unauthorized writes as uvarints, the same for the writes of recovery keys, and a state.Block.
 	kindRequest = iota
 	// kindRefusal answers it only if the leader will not propose a write. For each flow.Refusal, it has the
 	// request id, and a uvarint of twice the write's index, plus 1 if the refusal IsAccountOnly.
 	kindRefusal
+	// kindMarker goes to the leader behind requests, and has a marker of flow.Forwarder in 8 bytes. kindAcknowledgment returns that.
+	kindMarker
+	kindAcknowledgment
 )
+
+// forwarder sends requests to the leader. Its mutex keeps the messages in the order that flow.Forwarder has chosen.
+type forwarder struct {
+	mutex sync.Mutex
+	// leader is that of all requests in window. It is nil before the first.
+	leader *leadership
+	window *flow.Forwarder[*forwardedRequest]
+}
 
 // forwardedRequests routes the leader's refusals to the requests that wait for their writes.
 type forwardedRequests struct {
@@ -79,26 +90,90 @@ func (f *forwardedRequests) addRefusals(reader *codec.Reader, gate *flow.Gate) {
 			// A lagging replica ends its requests at once. Without a limit, it would take the whole overload.
 			gate.AddRefusal(now, nil, false)
 		case request != nil && index < len(request.writes):
-			// An unauthorized write must not start a limit for the account that it names.
-			if _, isUnauthorized := slices.BinarySearch(request.keyIndexes.Unauthorized, index); !isUnauthorized || !isAccountOnly {
-				gate.AddRefusal(now, request.writes[index], isAccountOnly)
-			}
-			request.refusedIndexes = append(request.refusedIndexes, index)
-			select {
-			case request.hasRefusals <- struct{}{}:
-			default:
-			}
+			request.refuseLocked(now, index, isAccountOnly, gate)
 		}
 	}
 }
 
-func (r *Replica) forwardRequest(leader uint32, request *forwardedRequest, content *state.Block) {
-	r.metrics.forwardedWrites.Add(float64(len(content.Writes)))
-	r.network.Send(relay.Message{To: leader, Channel: relay.ChannelWrites, Bulk: true, Payload: request.encode(content)})
+// refuseSpans takes the refusals of a flow.Forwarder, and gives them to gate.
+func (f *forwardedRequests) refuseSpans(spans []flow.Span[*forwardedRequest], gate *flow.Gate) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := time.Now()
+	for _, span := range spans {
+		for index := span.FirstIndex; index < span.EndIndex; index++ {
+			span.Request.refuseLocked(now, index, true, gate)
+		}
+	}
 }
 
-// encode returns a message of kindRequest. content holds the writes of f.
-func (f *forwardedRequest) encode(content *state.Block) []byte {
+// refuseLocked needs forwardedRequests.mutex.
+func (f *forwardedRequest) refuseLocked(now time.Time, index int, isAccountOnly bool, gate *flow.Gate) {
+	// An unauthorized write must not start a limit for the account that it names.
+	if _, isUnauthorized := slices.BinarySearch(f.keyIndexes.Unauthorized, index); !isUnauthorized || !isAccountOnly {
+		gate.AddRefusal(now, f.writes[index], isAccountOnly)
+	}
+	f.refusedIndexes = append(f.refusedIndexes, index)
+	select {
+	case f.hasRefusals <- struct{}{}:
+	default:
+	}
+}
+
+// forwardRequest sends content, which has either the writes of request or nonce roots.
+func (r *Replica) forwardRequest(leader *leadership, request *forwardedRequest, content *state.Block) {
+	if len(content.Writes) == 0 {
+		r.network.Send(relay.Message{To: leader.Leader, Channel: relay.ChannelWrites, Payload: request.encode(0, flow.KeyIndexes{}, content)})
+		return
+	}
+	r.metrics.forwardedWrites.Add(float64(len(content.Writes)))
+	f := &r.forwarder
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if leader != r.leadership.Load() {
+		return // The caller forwards the writes to the next leader.
+	}
+	if leader != f.leader {
+		f.leader = leader
+		f.window.Clear()
+	}
+	r.sendForwardedLocked(f.window.Add(time.Now(), request, request.writes, request.keyIndexes))
+}
+
+// acknowledgeForwarded is flow.Forwarder.Acknowledge.
+func (r *Replica) acknowledgeForwarded(marker int64) {
+	r.forwarder.mutex.Lock()
+	defer r.forwarder.mutex.Unlock()
+	r.sendForwardedLocked(r.forwarder.window.Acknowledge(time.Now(), marker))
+}
+
+// sendForwardedLocked needs forwarder.mutex.
+func (r *Replica) sendForwardedLocked(output flow.ForwarderOutput[*forwardedRequest]) {
+	var messages []relay.Message
+	for _, sent := range output.Sent {
+		message := relay.Message{To: r.forwarder.leader.Leader, Channel: relay.ChannelWrites, Bulk: true}
+		if sent.Marker != 0 {
+			message.Payload = binary.BigEndian.AppendUint64([]byte{kindMarker}, uint64(sent.Marker))
+		} else {
+			message.Payload = sent.Request.encodeSpan(sent.FirstIndex, sent.EndIndex)
+		}
+		messages = append(messages, message)
+	}
+	if len(messages) > 0 {
+		r.network.Send(messages...)
+	}
+	if len(output.Refused) > 0 {
+		r.forwarded.refuseSpans(output.Refused, &r.gate)
+	}
+}
+
+// encodeSpan returns the message of kindRequest for the writes from firstIndex up to endIndex.
+func (f *forwardedRequest) encodeSpan(firstIndex, endIndex int) []byte {
+	return f.encode(firstIndex, f.keyIndexes.Slice(firstIndex, endIndex), &state.Block{Writes: f.writes[firstIndex:endIndex]})
+}
+
+// encode returns a message of kindRequest. content holds writes of f, from firstIndex on, and keyIndexes is relative to that.
+func (f *forwardedRequest) encode(firstIndex int, keyIndexes flow.KeyIndexes, content *state.Block) []byte {
 	payload := binary.BigEndian.AppendUint64([]byte{kindRequest}, f.id)
 	var limitedFlag byte
 	if f.isLimited {
@@ -110,7 +185,8 @@ func (f *forwardedRequest) encode(content *state.Block) []byte {
 		timeoutMilliseconds = max(time.Until(f.deadline).Milliseconds(), 1)
 	}
 	payload = binary.AppendUvarint(payload, uint64(timeoutMilliseconds))
-	for _, indexes := range [][]int{f.keyIndexes.Unauthorized, f.keyIndexes.Recovery} {
+	payload = binary.AppendUvarint(payload, uint64(firstIndex))
+	for _, indexes := range [][]int{keyIndexes.Unauthorized, keyIndexes.Recovery} {
 		payload = binary.AppendUvarint(payload, uint64(len(indexes)))
 		for _, index := range indexes {
 			payload = binary.AppendUvarint(payload, uint64(index))
@@ -126,6 +202,7 @@ func readForwardedRequest(reader *codec.Reader) (origin flow.Origin, keyIndexes 
 	if milliseconds := reader.ReadCount("timeout", int(api.MaxCallTimeout.Milliseconds())); milliseconds > 0 {
 		origin.Deadline = time.Now().Add(time.Duration(milliseconds) * time.Millisecond)
 	}
+	origin.FirstIndex = reader.ReadCount("index of the first write", state.MaxBlockWriteCount)
 	maxIndex := -1
 	for _, indexes := range []*[]int{&keyIndexes.Unauthorized, &keyIndexes.Recovery} {
 		for range reader.ReadCount("number of write indexes", min(state.MaxBlockWriteCount, reader.Remaining())) {
@@ -145,7 +222,14 @@ func readForwardedRequest(reader *codec.Reader) (origin flow.Origin, keyIndexes 
 // receiveForwarded handles relay.ChannelWrites.
 func (r *Replica) receiveForwarded(message relay.Message) {
 	reader := codec.NewReader(message.Payload)
-	switch reader.ReadCount("message kind", kindRefusal) {
+	switch reader.ReadCount("message kind", kindAcknowledgment) {
+	case kindMarker:
+		payload := binary.BigEndian.AppendUint64([]byte{kindAcknowledgment}, reader.ReadUint64())
+		r.network.Send(relay.Message{To: message.From, Channel: relay.ChannelWrites, Payload: payload})
+	case kindAcknowledgment:
+		if marker := int64(reader.ReadUint64()); !message.IsFromNonVoter {
+			r.acknowledgeForwarded(marker)
+		}
 	case kindRefusal:
 		if message.IsFromNonVoter {
 			return // Only a leader refuses writes.
@@ -178,7 +262,7 @@ func (r *Replica) sendRefusals(refusals []flow.Refusal) {
 			index, messageIndexes[refusal.Replica] = len(messages), len(messages)
 			messages = append(messages, relay.Message{To: refusal.Replica, Channel: relay.ChannelWrites, Payload: []byte{kindRefusal}})
 		}
-		payload, code := &messages[index].Payload, 2*uint64(refusal.Index)
+		payload, code := &messages[index].Payload, 2*uint64(refusal.FirstIndex+refusal.Index)
 		if refusal.IsAccountOnly {
 			code++
 		}

@@ -74,7 +74,7 @@ func TestForwardedRequestCarriesItsKeyIndexes(t *testing.T) {
 		for _, expected := range []flow.KeyIndexes{{Unauthorized: []int{index}}, {Recovery: []int{index}}} {
 			_, request := openTestRequest()
 			request.keyIndexes = expected
-			reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
+			reader := codec.NewReader(request.encode(0, request.keyIndexes, &state.Block{Writes: request.writes})[1:])
 			origin, indexes, content := readForwardedRequest(&reader)
 			if err := reader.Finish(); (err == nil) != isValid || origin != (flow.Origin{RequestID: request.id}) || !reflect.DeepEqual(indexes, expected) || len(content.Writes) != 2 {
 				t.Errorf("indexes %+v of 2 writes were read as %+v with error %v, expected validity %v", expected, indexes, err, isValid)
@@ -88,7 +88,7 @@ func TestForwardedRequestCarriesItsDeadline(t *testing.T) {
 		for timeout, expected := range map[time.Duration]time.Duration{-time.Second: time.Millisecond, api.MaxCallTimeout: api.MaxCallTimeout} {
 			_, request := openTestRequest()
 			request.deadline = time.Now().Add(timeout)
-			reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
+			reader := codec.NewReader(request.encode(0, request.keyIndexes, &state.Block{Writes: request.writes})[1:])
 			if origin, _, _ := readForwardedRequest(&reader); reader.Finish() != nil || time.Until(origin.Deadline) != expected {
 				t.Errorf("a timeout of %v was read as %v with error %v, expected %v", timeout, time.Until(origin.Deadline), reader.Err(), expected)
 			}
@@ -99,8 +99,17 @@ func TestForwardedRequestCarriesItsDeadline(t *testing.T) {
 func TestForwardedRequestSaysThatItsGateIsLimiting(t *testing.T) {
 	_, request := openTestRequest()
 	request.isLimited = true
-	reader := codec.NewReader(request.encode(&state.Block{Writes: request.writes})[1:])
+	reader := codec.NewReader(request.encode(0, request.keyIndexes, &state.Block{Writes: request.writes})[1:])
 	if origin, _, _ := readForwardedRequest(&reader); reader.Finish() != nil || !origin.IsLimited {
 		t.Errorf("the origin was read as %+v with error %v, expected IsLimited", origin, reader.Err())
+	}
+}
+
+func TestPartOfARequestCarriesItsFirstIndexAndItsOwnKeyIndexes(t *testing.T) {
+	_, request := openTestRequest()
+	request.keyIndexes = flow.KeyIndexes{Unauthorized: []int{0}, Recovery: []int{1}}
+	reader := codec.NewReader(request.encodeSpan(1, 2)[1:])
+	if origin, indexes, _ := readForwardedRequest(&reader); reader.Finish() != nil || origin.FirstIndex != 1 || !reflect.DeepEqual(indexes, flow.KeyIndexes{Recovery: []int{0}}) {
+		t.Errorf("the second write was read with %+v, %+v and error %v, expected FirstIndex 1 and the recovery index 0", origin, indexes, reader.Err())
 	}
 }

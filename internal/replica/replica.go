@@ -86,6 +86,7 @@ type Replica struct {
 	leaderReads leaderReadLimit
 	nonces      nonceBatcher
 	forwarded   forwardedRequests
+	forwarder   forwarder
 	shed        shedWrites
 
 	rosterFollower *rosterFollower
@@ -148,6 +149,7 @@ func New(options Options) (*Replica, error) {
 		waiters: watch.NewRegistry(int(settings.GetSmallReadBytes())),
 		intake:  newIntake(roster.ClusterID, settings.GetKeyCacheBytes()), forwarded: forwardedRequests{byID: make(map[uint64]*forwardedRequest)},
 	}
+	r.forwarder.window = flow.NewForwarder[*forwardedRequest](settings.GetPeerBufferBytes())
 	roster.Version = membership.RosterVersion // It tells the member commands which release runs.
 	r.roster.Store(roster)
 	r.builder.replica = r

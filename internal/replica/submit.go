@@ -60,7 +60,7 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 				request = r.forwarded.open(content.Writes, keyIndexes)
 				request.deadline = callDeadline
 				request.isLimited = r.gate.IsLimiting(time.Now())
-				r.forwardRequest(leader.Leader, request, content)
+				r.forwardRequest(leader, request, content)
 				onForward()
 			}
 		}
@@ -72,6 +72,7 @@ func (r *Replica) forwardUntilFinished(submitted submission, timeout time.Durati
 		case <-current.replaced:
 		case <-leader.replaced:
 		case <-ticker.C:
+			r.acknowledgeForwarded(0)
 		case <-request.hasRefusals:
 			submitted.markRefused(r.forwarded.takeRefusals(request))
 		}

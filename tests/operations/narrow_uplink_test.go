@@ -154,3 +154,29 @@ func TestSplitWriteAppliesOnceIfAReplicaFailsBetweenItsSegments(t *testing.T) {
 		})
 	}
 }
+
+// The follower's uplink would need 24 s for the flood.
+func TestFloodThroughAFollowerDoesNotBlockOtherAccounts(t *testing.T) {
+	t.Parallel()
+	const floodCount = 30
+	f := startNarrowFixture(t)
+	keys, follower := f.createAccounts(2), (f.findLeader()+1)%len(f.Replicas)
+	endpoints := []string{f.getEndpoint(follower)}
+	flooder, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: endpoints, Timeout: 25 * time.Second})
+	var flood sync.WaitGroup
+	defer flood.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range floodCount {
+		flood.Go(func() { _, _ = flooder.NewSession().Write(ctx, keys[0], listLargeOperations(keys[0])...) }) // Most are refused.
+	}
+	clustertest.WaitUntil(t, "the follower has the flood", func() error {
+		if count := f.fetchCounter(follower, "writes_forwarded_total"); count < floodCount*2/3 {
+			return fmt.Errorf("%d writes were forwarded, expected at least %d", count, floodCount*2/3)
+		}
+		return nil
+	})
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Endpoints: endpoints, Timeout: 12 * time.Second})
+	_, err := client.NewSession().Write(t.Context(), keys[1], social.PutProfile(keys[1].Account, "", ""))
+	requireNoError(t, err)
+}

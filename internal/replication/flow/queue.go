@@ -50,13 +50,15 @@ const (
 type Origin struct {
 	Replica   uint32
 	RequestID uint64
+	// FirstIndex is the index in the request of the first write that has arrived with this Origin. See Span.
+	FirstIndex int
 	// Deadline is when the client's call times out, or zero if it has not said so.
 	Deadline time.Time
 	// IsLimited means that the replica's Gate IsLimiting. That prolongs an overload, which the Gate hides from the Queue.
 	IsLimited bool
 }
 
-// Refusal says that the leader will not propose the write at Index in the request of Origin.
+// Refusal says that the leader will not propose the write at FirstIndex+Index in the request of Origin.
 type Refusal struct {
 	Origin
 	Index int
@@ -71,6 +73,29 @@ type KeyIndexes struct {
 	// Recovery writes have their account's recovery key. That counts as an account of its own, so that a
 	// stolen signing key cannot delay it.
 	Recovery []int
+}
+
+// getAccountHash identifies the account toward which data, the write at index, counts.
+func (k KeyIndexes) getAccountHash(seed maphash.Seed, index int, data []byte) uint64 {
+	if _, isUnauthorized := slices.BinarySearch(k.Unauthorized, index); isUnauthorized {
+		return maphash.Bytes(seed, nil) // No account has an empty name.
+	}
+	if _, isRecovery := slices.BinarySearch(k.Recovery, index); isRecovery {
+		return maphash.Bytes(seed, write.PeekSigner(data))
+	}
+	return maphash.Bytes(seed, write.PeekAccount(data))
+}
+
+// Slice returns the KeyIndexes of the writes from firstIndex up to endIndex.
+func (k KeyIndexes) Slice(firstIndex, endIndex int) KeyIndexes {
+	sliceIndexes := func(indexes []int) (result []int) {
+		start, _ := slices.BinarySearch(indexes, firstIndex)
+		for ; start < len(indexes) && indexes[start] < endIndex; start++ {
+			result = append(result, indexes[start]-firstIndex)
+		}
+		return result
+	}
+	return KeyIndexes{sliceIndexes(k.Unauthorized), sliceIndexes(k.Recovery)}
 }
 
 // Batch is writes in wire form, and the allowance of each.
@@ -233,14 +258,11 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 	writes := batch.Writes
 	entries := make([]entry, len(writes))
 	for index, data := range writes {
-		entries[index] = entry{data: data, allowance: batch.Allowances[index], hash: maphash.Bytes(q.seed, data), accountHash: maphash.Bytes(q.seed, write.PeekAccount(data)), request: from, index: index}
+		entries[index] = entry{data: data, allowance: batch.Allowances[index], hash: maphash.Bytes(q.seed, data), accountHash: keyIndexes.getAccountHash(q.seed, index, data), request: from, index: index}
 		entries[index].isSuperseding = write.SupersedesAny(data)
 	}
-	for _, index := range keyIndexes.Unauthorized {
-		entries[index].accountHash = maphash.Bytes(q.seed, nil) // No account has an empty name.
-	}
 	for _, index := range keyIndexes.Recovery {
-		entries[index].accountHash, entries[index].isRecovery = maphash.Bytes(q.seed, write.PeekSigner(writes[index])), true
+		entries[index].isRecovery = true
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

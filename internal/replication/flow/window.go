@@ -1,10 +1,10 @@
 // Package flow decides which writes an overloaded cluster executes, and when. It does no I/O and reads
 // no clock. It has one of each part:
 //
-//   - The leader's Queue is the only place where a write waits for capacity.
+//   - The leader's Queue is the only place where a write waits for execution. A backlog waits for the link to the leader in a Forwarder.
 //   - Each voter's ExecutionTimer measures its Cost, and Collectors carry the Reports to the leader.
 //   - The leader's Window limits the estimated execution time of the blocks that are not yet certified.
-//   - A Refusal, which only the Queue issues, ends the wait of a write. Each replica's Gate repeats the
+//   - A refusal by either ends the wait of a write. Each replica's Gate repeats the
 //     recent refusals to new requests, before their signatures cost any CPU time.
 //
 // journal/execution-credit.md has the alternatives and their results.
