@@ -107,7 +107,7 @@ func (c *Core) requestPendingVotes() {
 
 // handleVoteRequest handles a pre-vote or vote request.
 func (c *Core) handleVoteRequest(kind election.Kind, m *message) {
-	if m.entry.Precedes(c.recovery.check.floor) || !c.consultElection(kind, m) {
+	if c.recovery.check.refusesCandidate(m.entry, c.now.Monotonic) || !c.consultElection(kind, m) {
 		return
 	}
 	// The library's own lease never expires without ticks.

@@ -27,7 +27,10 @@ func (s *scriptedCore) requireCheckContinues() {
 func TestUnconfirmedMajorityCommitsWithoutTheLostVoters(t *testing.T) {
 	s := startCoreWithLostVoters(t, 3, 4)
 	s.answerCheck(1, 2)
-	s.waitForPreVote()
+	s.advanceTime(answerTimeout - 2*TickInterval)
+	s.requireSent(kindPreVote, false)
+	s.advanceTime(time.Second)
+	s.requireSent(kindPreVote, true)
 	s.receive(message{kind: kindPreVoteResponse, term: 2, isUnconfirmed: true}, 1, 2)
 	s.receive(message{kind: kindVoteResponse, term: 2, entry: genesisEntry, isUnconfirmed: true}, 1, 2)
 	s.receive(message{kind: kindAppendResponse, term: 2, entry: entryID{Index: 2}, isUnconfirmed: true}, 1, 2)

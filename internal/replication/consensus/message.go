@@ -30,7 +30,7 @@ const (
 	kindVoteResponse
 	kindTimeoutNow
 	// kindQuery starts the start-up check. kindAnswer repeats its token, and
-	// gives the sender's term and the highest entry it knows to be committed.
+	// gives the sender's term, the highest entry it knows to be committed, last and changeCount.
 	// A leader adds its last index in commit. A replica without a Raft id only sets reject.
 	kindQuery
 	kindAnswer
@@ -67,7 +67,10 @@ type message struct {
 	commit                         uint64
 	reject                         bool
 	rejectHint                     uint64
-	// isUnconfirmed marks a vote or an acknowledgement of a replica whose disk may be an old copy.
+	// last is the end of a voter's log, and changeCount that of the sender's Membership. Only kindAnswer has them.
+	last        entryID
+	changeCount uint64
+	// isUnconfirmed marks a vote, an acknowledgement or an answer of a replica whose disk may be an old copy.
 	isUnconfirmed bool
 	// isForHandover is election.Message.IsForHandover.
 	isForHandover bool
@@ -87,6 +90,9 @@ func (m *message) encode(self uint32) relay.Message {
 	payload := appendUvarints(append(make([]byte, 0, 40), messageVersion, byte(m.kind)),
 		uint64(m.fromIncarnation), uint64(m.toIncarnation), m.term, m.entry.Term, m.entry.Index, m.commit,
 		encodeBool(m.reject), m.rejectHint, m.senderCommit, uint64(m.clock), m.token, encodeBool(m.isUnconfirmed), encodeBool(m.isForHandover))
+	if m.kind == kindAnswer {
+		payload = appendUvarints(payload, m.last.Term, m.last.Index, m.changeCount)
+	}
 	var bodies [][]byte
 	for _, entry := range m.entries {
 		payload = appendUvarints(payload, entry.GetTerm(), uint64(entry.GetType()))
@@ -110,6 +116,10 @@ func decodeMessage(input relay.Message) (message, error) {
 		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),
 		senderCommit: reader.ReadUvarint(), clock: int64(reader.ReadUvarint()), token: reader.ReadUvarint(),
 		isUnconfirmed: reader.ReadCount("unconfirmed flag", 1) == 1, isForHandover: reader.ReadCount("handover flag", 1) == 1,
+	}
+	if m.kind == kindAnswer {
+		m.last = entryID{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}
+		m.changeCount = reader.ReadUvarint()
 	}
 	if m.kind < kindQuery && (m.term == 0 || m.fromIncarnation == 0) {
 		reader.Failf("raft message has term %d and incarnation %d, expected both above 0", m.term, m.fromIncarnation)

@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -60,7 +62,7 @@ func (c *Core) startRecovery() {
 	r.isJoining = c.disk.state.Incarnation == 0
 	r.isChecking = !r.isJoining
 	r.token, r.started, r.nextRequest = c.config.Random.Uint64(), c.now.Monotonic, c.now.Monotonic
-	r.check.answered = map[uint32]bool{}
+	r.check.answers, r.check.deadline = map[uint32]checkAnswer{}, 0
 }
 
 func (c *Core) getQueryInterval() time.Duration {
@@ -77,9 +79,9 @@ func (c *Core) tickRecovery() {
 	}
 	member, leader := c.position.Membership.GetMember(c.config.Self), c.election.GetLeader()
 	switch {
-	case r.isChecking:
+	case r.isChecking || c.isCollectingAnswers() && !c.hasLeader():
 		r.nextRequest = c.now.Monotonic + c.getQueryInterval()
-		for _, voter := range r.check.listAwaitedVoters(c.config.Self, c.listVoterSets()) {
+		for _, voter := range slices.Concat(r.check.listAwaitedVoters(c.config.Self, c.listVoterSets()), r.check.listVotersAhead(c.disk.last, c.now.Monotonic)) {
 			c.send(&message{kind: kindQuery, peer: voter, token: r.token})
 		}
 	case !c.hasLeader():
@@ -92,6 +94,12 @@ func (c *Core) tickRecovery() {
 	}
 }
 
+// isCollectingAnswers reports whether the check runs, or has been inconclusive and still decides this replica's votes.
+func (c *Core) isCollectingAnswers() bool {
+	r := &c.recovery
+	return r.isChecking || r.check.answers != nil && !r.isJoining && !r.isConfirmed
+}
+
 // answerQuery answers even during this replica's own check, so that a restart
 // of the whole cluster does not deadlock. A replica that has lost data is no
 // witness of anything, and says only that.
@@ -101,6 +109,12 @@ func (c *Core) answerQuery(m *message) {
 		answer.term, answer.entry = max(c.disk.state.Term, c.recovery.check.highestTerm), c.position.getEntryID()
 		if answer.entry.Precedes(c.recovery.check.floor) {
 			answer.entry = c.recovery.check.floor
+		}
+		answer.isUnconfirmed = !c.recovery.isConfirmed && !c.config.HasNewLog
+		answer.changeCount = c.position.Membership.ChangeCount
+		// No other replica could win an election with its log.
+		if c.position.Membership.GetMember(c.config.Self).Role == RoleVoter {
+			answer.last = c.disk.last
 		}
 	}
 	if c.raft.isLeader {
@@ -114,6 +128,10 @@ func (c *Core) handleAnswer(m *message) {
 	if m.token != r.token {
 		return
 	}
+	isFirst := !r.check.hasAnswered(m.peer)
+	if c.isCollectingAnswers() && (!m.reject || !isFirst) {
+		r.check.addAnswer(m, c.now.Monotonic)
+	}
 	if m.reject {
 		r.isLost[m.peer] = true
 		c.releaseResponses()
@@ -122,10 +140,15 @@ func (c *Core) handleAnswer(m *message) {
 	if m.commit > 0 && m.term > r.leaderEnd.Term {
 		r.leaderEnd = entryID{Term: m.term, Index: m.commit}
 	}
-	if !r.isChecking {
+	if !c.isCollectingAnswers() || !r.isChecking && !isFirst {
 		return
 	}
-	r.check.addAnswer(m.peer, m.term, m.entry)
+	// The voter has become reachable after the check, and this replica may have lost a vote in its term.
+	if !r.isChecking && m.term > c.disk.state.Term {
+		r.isChecking = true
+		c.stopRaft()
+	}
+	r.check.raiseBounds(m)
 	c.catchUp.RaiseTarget(m.entry.Index)
 }
 
@@ -156,6 +179,9 @@ func (c *Core) getWaitReason() string {
 		return fmt.Sprintf("the log ends at height %d, but the voters changed at height %d; waiting for a peer with the later blocks", c.position.Height, r.minHeight)
 	case r.isChecking && c.isSoleVoter():
 		return "waiting briefly for voters that this disk does not know, in case it is an old copy"
+	case r.isChecking && c.now.Monotonic < r.check.deadline:
+		return fmt.Sprintf("waiting up to %v for the voters %v, which have the only copy of the last blocks if several disks are old copies",
+			answerTimeout, r.check.awaitedVoters[:min(len(r.check.awaitedVoters), maxListedVoters)])
 	case r.isChecking:
 		return fmt.Sprintf("waiting for more of the voters %v to answer, because they may have blocks that this disk has lost; start them, if necessary with an empty data directory; %s",
 			r.check.awaitedVoters[:min(len(r.check.awaitedVoters), maxListedVoters)], lostVotersHint)
@@ -168,7 +194,7 @@ func (c *Core) getWaitReason() string {
 
 // finishCheck ends the start-up check if enough voters have answered to form a
 // majority with this replica, and to include one from every majority that this
-// replica was ever part of.
+// replica was ever part of. Unless the answers are conclusive, the other voters then get answerTimeout.
 func (c *Core) finishCheck() {
 	r := &c.recovery
 	if c.config.GetMinHeight != nil {
@@ -177,10 +203,20 @@ func (c *Core) finishCheck() {
 	if c.position.Height < r.minHeight || c.isSoleVoter() && c.now.Monotonic < r.started+soleVoterDelay {
 		return
 	}
-	if !r.check.hasMajority(c.config.Self, c.position.Membership) || !r.check.isRollbackSafe(c.config.Self, c.position.Index, c.listVoterSets(), c.isLost) {
+	sets := c.listVoterSets()
+	if !r.check.hasMajority(c.config.Self, c.position.Membership) || !r.check.isRollbackSafe(c.config.Self, c.position.Index, sets, c.isLost) {
 		return
 	}
-	r.isChecking, r.check.answered = false, nil
+	r.check.deadline = cmp.Or(r.check.deadline, c.now.Monotonic+answerTimeout)
+	// CoreConfig.LostVoters does not count here, since an operator can be wrong about a voter that runs.
+	lacksAnswers := slices.ContainsFunc(r.check.listAwaitedVoters(c.config.Self, sets), func(voter uint32) bool { return !r.isLost[voter] })
+	isConclusive := r.check.isConclusive(sets)
+	if !isConclusive && (lacksAnswers || r.check.hasObsoleteVoters(sets)) && c.now.Monotonic < r.check.deadline {
+		return
+	}
+	if r.isChecking = false; isConclusive {
+		r.check.answers = nil
+	}
 	c.stopRaft()
 	// A vote in the highest term may have been lost, so cast none in it.
 	state := c.disk.state

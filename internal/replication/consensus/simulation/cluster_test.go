@@ -38,8 +38,10 @@ type options struct {
 	latency time.Duration
 	// bandwidth, if not 0, limits each machine's bulk packets, in bytes per second.
 	bandwidth int
-	keys      *keyring
-	bug       seededBug
+	// hasNewLogs sets CoreConfig.HasNewLog, in a cluster whose replicas never restart.
+	hasNewLogs bool
+	keys       *keyring
+	bug        seededBug
 	// trace, if not nil, receives the faults and the replicas' logs.
 	trace io.Writer
 }
@@ -120,6 +122,8 @@ type machine struct {
 	clockOffset time.Duration
 	// epochEndHeight stands for members.json, which is not on the data disk.
 	epochEndHeight uint64
+	// lostVoters is the flag --lost-voters of its next process.
+	lostVoters []uint32
 	// stampOffset is added to the timestamps of its blocks, and not to the clock in its messages.
 	stampOffset time.Duration
 	// process is nil while the replica is down.

@@ -67,7 +67,10 @@ func measureLoadedPartition(t *testing.T, seed uint64) serviceTimes {
 	const bytesPerSecond = 400_000
 	voterCount := max(*fleetVoters, 150)
 	bandwidth := int(1.6 * bytesPerSecond * math.Sqrt(float64(voterCount)))
-	c := startSteadyCluster(t, options{seed: seed, voterCount: voterCount, latency: 2 * time.Millisecond, bandwidth: bandwidth, keys: newKeyring(t, voterCount)})
+	// Each seed stands for the partition that it draws after a start-up check that ends with a majority.
+	c := startSteadyCluster(t, options{
+		seed: seed, voterCount: voterCount, latency: 2 * time.Millisecond, bandwidth: bandwidth, keys: newKeyring(t, voterCount), hasNewLogs: true,
+	})
 	blockMilliseconds := min(100+voterCount/50*20, 500)
 	c.payloadBytes = bytesPerSecond * blockMilliseconds / 1000
 	c.pauseAllRandomly(100*time.Millisecond, 2*time.Second)

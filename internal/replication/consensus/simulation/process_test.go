@@ -94,6 +94,8 @@ func (c *cluster) startProcess(m *machine) {
 			return slices.DeleteFunc(p.core.GetPosition().Membership.ListReplicas(consensus.RoleVoter), func(voter uint32) bool { return voter == m.index })
 		},
 		AlterTimestamp: func(timestamp, _ int64) int64 { return timestamp + m.stampOffset.Microseconds() },
+		LostVoters:     m.lostVoters,
+		HasNewLog:      c.hasNewLogs,
 	}, p.log, p.readClocks())
 	if err != nil {
 		c.check(err)
