@@ -27,7 +27,7 @@ A relay that was cut off from the rest of its row stayed the route into that row
 | 10 or 12 voters without gaps, and 10 after 15 replacements | 0 of 60 each | 0 each |
 | 12 voters after 200 replacements | 3, up to the partition's end | 1, with 4.0 s (seed 97, not traced to its route) |
 
-**Still open.** Above 8 replicas, a voter can lack a route from a leader in its own row, because a bypass must be in that row too. The others go on without it.
+Above 8 replicas, a voter could still lack a route from a leader in its own row, which [detours](partial-partition-hid-the-leader.md) have fixed.
 
 ## The run's three other misses
 

@@ -162,7 +162,12 @@ func (c *Core) Receive(now time.Time, message relay.Message) {
 	switch {
 	case err != nil:
 	case decoded.kind == kindCertificate:
+		previousHeight := c.certifiedHeight
 		err = c.receiveCertificate(decoded.certificate)
+		// A relay has reached the quorum. In a partial partition, only the leader has routes to all replicas.
+		if c.hasLeader && c.leader == c.config.Self && c.certifiedHeight > previousHeight {
+			c.send(relay.Everyone, message.Payload)
+		}
 	default:
 		c.receiveAggregate(now, source{message.From, decoded.kind, decoded.origin}, &decoded.header, decoded.aggregate)
 		if !c.hasLeader || c.leader != decoded.leader || c.findSet(decoded.header.Epoch) == nil {

@@ -116,10 +116,11 @@ type topology struct {
 	links []*link
 	meter delayMeter
 	// reach and routes are derived from links by refreshRoutes, when stale is set.
-	stale  bool
-	reach  [tierCount]reach
-	routes map[routeKey]*link
-	probes map[int]*rowProbe
+	stale   bool
+	reach   [tierCount]reach
+	routes  map[routeKey]*link
+	probes  map[int]*rowProbe
+	detours detours
 	// firstProbeAt lets the links of a new grid come up before any extra link is opened.
 	firstProbeAt time.Time
 	// messageAt is when a message last arrived on any link. All links are monitored until alertUntil.
@@ -195,7 +196,8 @@ func (t *topology) recordPacket(now time.Time, peer uint32, packet *wirePacket) 
 	}
 	l.heard, l.heardAt, l.isSilent, t.stale = true, now, false, t.stale || l.isSilent
 	if status != nil {
-		if status.width != l.status.width || !slices.EqualFunc(status.reach[:], l.status.reach[:], reach.equals) {
+		if status.width != l.status.width || !slices.EqualFunc(status.reach[:], l.status.reach[:], reach.equals) ||
+			!slices.Equal(status.dependents, l.status.dependents) {
 			t.stale = true
 		}
 		t.recordSlowedPeers(now, status.slowedPeers)
@@ -204,6 +206,7 @@ func (t *topology) recordPacket(now time.Time, peer uint32, packet *wirePacket) 
 	t.updateLink(now, l)
 	if status != nil {
 		t.recordRoundTrip(now, l, status)
+		t.recordOffer(now, l)
 	}
 }
 
@@ -334,10 +337,12 @@ func (t *topology) takeStatus(now time.Time, l *link, advance time.Duration) *li
 		l.echoDueAt = now.Add(statusInterval)
 	}
 	l.statusDue, l.statusSentAt, l.hasRequestedStatuses = false, now, l.isMonitored
-	return &linkStatus{
+	status := &linkStatus{
 		hearsReceiver: l.heard, needsLink: l.inGrid || now.Before(l.neededUntil), isMonitored: l.isMonitored, slowedPeers: t.slowedPeers,
 		width: t.grid.width, reach: t.reach, timestamp: t.meter.getTimestamp(now), echo: l.takeEcho(now), hasBodySource: t.findSourceLink(now) != nil,
 	}
+	t.addDetours(now, l, status)
+	return status
 }
 
 // emitStatuses calls emit for each status that is due, and returns the time of the next timer.

@@ -92,6 +92,9 @@ func (r *Router) Send(now time.Time, messages ...Message) error {
 		for _, data := range message.Bodies {
 			outgoing.bodies = append(outgoing.bodies, r.cache.intern(now, data))
 		}
+		if message.IsBroadcast {
+			r.topology.detours.sentAt = now
+		}
 		outgoing.computeChecksum()
 		if message.To != Everyone {
 			r.routeMessage(now, r.topology.self, message.To, &outgoing, now.Add(r.getWriteDelay(message.Channel)))
@@ -152,6 +155,9 @@ func (r *Router) ReportDisconnect(now time.Time, peer uint32) {
 // FindNextHop returns the adjacent replica through which messages to destination go, which is this
 // replica's parent in the tree rooted at destination. Without a route it returns destination.
 func (r *Router) FindNextHop(now time.Time, destination uint32) uint32 {
+	if detour := r.topology.findDetour(now, destination); detour != nil {
+		return detour.peer
+	}
 	if destination != r.topology.self {
 		if route, _ := r.topology.findTreeRoute(now, destination); route != nil {
 			return r.topology.avoidNonVoter(now, route, destination).peer
@@ -212,6 +218,7 @@ func (r *Router) Flush(now time.Time) Output {
 
 // routeArrival delivers or forwards each message of an envelope whose bodies are all present.
 func (r *Router) routeArrival(now time.Time, a *arrival) {
+	r.topology.recordArrival(now, a)
 	relayed := content{
 		channel: a.channel, bulk: a.bulk, urgent: a.urgent, hopCount: min(a.hopCount, maxHops) + 1, roundTrip: a.roundTrip,
 		isBroadcast: a.isBroadcast, payload: a.payload, bodies: a.bodies,
@@ -269,6 +276,9 @@ func (r *Router) routeMessage(now time.Time, from, to uint32, message *content, 
 
 // selectRoute returns nil if the message must be dropped.
 func (r *Router) selectRoute(now time.Time, to uint32, message *content) (route *link) {
+	if detour := r.topology.findDetour(now, to); detour != nil && message.hopCount < maxHops {
+		return detour
+	}
 	switch {
 	case message.hopCount >= maxHops:
 	case r.topology.isNonVoter(to):

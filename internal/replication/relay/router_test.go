@@ -242,6 +242,24 @@ func TestRelayThatIsCutOffFromItsRowIsBypassed(t *testing.T) {
 	r.expectReplication(0, 2*bypassTimeout, nil)
 }
 
+// The only path from 0 to 1 has three hops, and leaves their row.
+func TestVoterThatIsCutOffFromTheRowOfTheLeaderTakesADetour(t *testing.T) {
+	runAtSizes(t, []int{9, 150}, func(t *testing.T, count int) {
+		r, width := newReplication(t, count, 1), uint32(math.Ceil(math.Sqrt(float64(count))))
+		r.ColdDelay = 0
+		r.expectReplication(0, 0, nil)
+		r.IsLost = func(from uint32, packet *relay.Packet) bool {
+			low, high := min(from, packet.To), max(from, packet.To)
+			return (low == 1 || high == 1) && high < width || low == 0 && high >= width && high%width != 0
+		}
+		r.expectReplication(0, 2*bypassTimeout, nil)
+		r.IsLost = nil
+		for range 200 { // The detour expires.
+			r.expectReplication(0, 0, nil)
+		}
+	})
+}
+
 func TestExtraLinksCloseAfterPartitionHeals(t *testing.T) {
 	t.Parallel()
 	r := newReplication(t, 60, 5)

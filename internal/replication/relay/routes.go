@@ -71,6 +71,7 @@ func (t *topology) refreshRoutes(now time.Time) {
 		}
 		t.reach[links] = reached
 	}
+	t.refreshDetours(now)
 	t.stale = false
 	clear(t.routes)
 }

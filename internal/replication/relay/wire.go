@@ -11,7 +11,7 @@ import (
 // A packet has this layout. Counts and lengths are uvarints, and ProtocolVersion covers the format.
 //
 //	packet   = flags [status] count hash* count envelope* count length* body*
-//	status   = width timestamp echoed held replicas(slowed) reach(fast) reach(up)
+//	status   = width timestamp echoed held replicas(slowed) reach(fast) reach(up) replicas(dependents) [source]
 //	reach    = replicas length distance*
 //	envelope = channel flags hops milliseconds [milliseconds(path)] replicas(from) replicas(to) length payload count hash*
 //	replicas = count (gap, length - 1)*      ascending runs of consecutive indexes
@@ -21,6 +21,7 @@ const (
 	flagNeedsLink
 	flagIsMonitored
 	flagHasBodySource
+	flagHasSource
 )
 
 // The flags of an envelope.
@@ -63,6 +64,10 @@ type linkStatus struct {
 	slowedPeers []uint32
 	timestamp   timestamp
 	echo        echo
+	// source, if hasSource is set, and dependents are described at detours.
+	source     uint32
+	hasSource  bool
+	dependents []uint32
 }
 
 // envelope stands for one message for each pair of a sender in from and a receiver in to. One of
@@ -113,6 +118,10 @@ func (p *wirePacket) encode() [][]byte {
 		head = appendReplicas(head, status.slowedPeers)
 		for _, reached := range status.reach {
 			head = codec.AppendPrefixed(appendReplicas(head, reached.peers), reached.rowDistances)
+		}
+		if head = appendReplicas(head, status.dependents); status.hasSource {
+			head[0] |= flagHasSource
+			head = binary.AppendUvarint(head, uint64(status.source))
 		}
 	}
 	head = appendHashes(head, p.fetches)
@@ -183,13 +192,14 @@ func decodePacket(data []byte) (*wirePacket, error) {
 	packet := new(wirePacket)
 	switch flags := reader.ReadUint8(); {
 	case flags == 0:
-	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink|flagIsMonitored|flagHasBodySource:
+	case flags&flagStatus == 0 || flags > flagStatus|flagHearsReceiver|flagNeedsLink|flagIsMonitored|flagHasBodySource|flagHasSource:
 		reader.Failf("packet has unknown flags %#x", flags)
 	default:
 		packet.status = &linkStatus{
 			hearsReceiver: flags&flagHearsReceiver != 0,
 			needsLink:     flags&flagNeedsLink != 0,
 			isMonitored:   flags&flagIsMonitored != 0,
+			hasSource:     flags&flagHasSource != 0,
 			hasBodySource: flags&flagHasBodySource != 0,
 			width:         uint32(reader.ReadCount("grid width", MaxPeerID)),
 			timestamp:     timestamp(reader.ReadUvarint()),
@@ -198,6 +208,9 @@ func decodePacket(data []byte) (*wirePacket, error) {
 		}
 		for index := range packet.status.reach {
 			packet.status.reach[index] = reach{reader.readReplicas(), reader.ReadPrefixed("row distances", MaxPeerID)}
+		}
+		if packet.status.dependents = reader.readReplicas(); packet.status.hasSource {
+			packet.status.source = uint32(reader.ReadCount("source", MaxPeerID))
 		}
 	}
 	packet.fetches = reader.readHashes()

@@ -15,6 +15,7 @@ func FuzzPacket(f *testing.F) {
 	for _, packet := range []wirePacket{
 		{status: &linkStatus{
 			hearsReceiver: true, needsLink: true, slowedPeers: []uint32{2, 9}, isMonitored: true, hasBodySource: true, width: 4, timestamp: 7, echo: echo{1, 300},
+			source: 5, hasSource: true, dependents: []uint32{1, 8},
 			reach: [tierCount]reach{{[]uint32{0, 3, 5}, []byte{0, 1, 2}}, {[]uint32{0, 2, 3, 5, 9}, []byte{0, 1, 1}}},
 		}},
 		{envelopes: []envelope{{isBroadcast: true, from: []uint32{1}, to: []uint32{0, 2, 3, 9}, payload: []byte("append"), hashes: hashes}}, bodies: [][]byte{[]byte("block")}},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -30,6 +31,23 @@ func (c *cluster) partitionPartially(includesLeader bool) []uint32 {
 	isCut := func(from, to uint32) bool { return slices.Contains(minority, from) && slices.Contains(unreachable, to) }
 	c.network.isBlocked = func(from, to uint32) bool { return isCut(from, to) || isCut(to, from) }
 	return minority
+}
+
+// About a quarter of these partitions leave some voter without a route by rows to the leader, or from it.
+func TestPartialPartitionLeavesNoVoterOfTheMajorityBehind(t *testing.T) {
+	for voterCount, seedCount := range map[int]uint64{9: 40, 12: 20, 30: 3} {
+		t.Run(fmt.Sprint(voterCount, "_voters"), func(t *testing.T) {
+			t.Parallel()
+			keys := newKeyring(t, voterCount)
+			for seed := *firstSeed; seed < *firstSeed+seedCount**scenarioSeeds; seed++ {
+				c := startSteadyCluster(t, options{seed: seed, voterCount: voterCount, latency: 2 * time.Millisecond, keys: keys})
+				times := c.measureService(5*time.Second, c.partitionPartially(seed%4 != 0))
+				if requireNoViolation(t, c); times.gap > failoverLimit || times.lastRead > readLimit {
+					t.Errorf("seed %d: %v, expected at most %v and %v", seed, times, failoverLimit, readLimit)
+				}
+			}
+		})
+	}
 }
 
 // A new member takes a new index, so replacements leave gaps in the relay's grid. See journal/bugs/partial-partition-after-replacements.md.
