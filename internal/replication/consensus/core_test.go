@@ -124,6 +124,19 @@ func (s *scriptedCore) waitForPreVote() {
 	}
 }
 
+func TestRepeatedPreVoteHasTheCurrentClockAndItsStart(t *testing.T) {
+	s := startScriptedCore(t)
+	s.finishCheck(1, genesisEntry)
+	s.waitForPreVote()
+	start := s.now.Wall
+	for !slices.ContainsFunc(s.sent, func(m message) bool { return m.kind == kindPreVote }) {
+		s.advanceTime(TickInterval)
+	}
+	if repeated := s.sent[len(s.sent)-1]; repeated.clock != s.now.Wall || repeated.clock-repeated.campaignAge.Microseconds() != start {
+		t.Errorf("sent %+v, expected the clock %d and an age since %d", repeated, s.now.Wall, start)
+	}
+}
+
 // makeBlockEntry returns an entry of term 2.
 func makeBlockEntry(timestamp time.Duration) *raftpb.Entry {
 	return &raftpb.Entry{Term: new(uint64(2)), Data: command{kind: commandBlock, timestamp: timestamp.Microseconds()}.encode()}

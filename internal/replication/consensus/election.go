@@ -50,6 +50,7 @@ func (c *Core) consultElection(kind election.Kind, m *message) bool {
 	view, input := c.getElectionView(), election.Message{
 		Kind: kind, Peer: m.peer, Term: m.term, Last: m.entry, IsRejection: m.reject, Commit: m.senderCommit,
 		HasFalseStamps: c.blockTime.invalidTerm == m.term, RoundTrip: m.roundTrip, IsForHandover: m.isForHandover,
+		CampaignAge: m.campaignAge, IsRetry: m.isRetry,
 	}
 	if kind != election.PreVoteResponse && kind != election.VoteResponse && kind != election.Nomination {
 		input.ClockOffset = c.now.getClockOffset(m.clock)
@@ -80,7 +81,10 @@ func (c *Core) runAction(action election.Action) {
 			c.requestPendingVotes()
 			return
 		}
+		// With its first reading, a clock that is ahead would appear right in some repetition.
 		request := c.raft.ownRequest
+		request.campaignAge = min(max(-c.now.getClockOffset(request.clock), 0), time.Minute)
+		request.clock = c.now.Wall
 		// The quorum gate may need the vote of a replica whose promotion is not yet committed here.
 		for _, voter := range c.listVoterSets().listReplicas() {
 			if voter != c.config.Self && !c.election.HasAnswered(voter) && request.term != 0 {

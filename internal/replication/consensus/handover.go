@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -76,10 +77,11 @@ func (c *Core) isLosingVote() bool {
 // that is up to date. It reports whether proposals must wait for one.
 func (c *Core) tickHandover() bool {
 	h, now := &c.handover, c.now.Monotonic
-	if c.raft.node.BasicStatus().LeadTransferee != raft.None {
+	if transferee := c.raft.node.BasicStatus().LeadTransferee; transferee != raft.None {
 		if now < h.transferEnd {
 			return true
 		}
+		c.proposer.failedTransferee = transferee
 		c.raft.node.TransferLeader(c.raft.id) // This cancels the transfer.
 	}
 	if !h.isRetiring && !c.election.MustHandOver() && (!c.isLagging() && !c.isLosingVote() || now < h.nextTransfer) {
@@ -99,6 +101,9 @@ func (c *Core) tickHandover() bool {
 	})
 	if len(candidates) == 0 {
 		return c.election.MustHandOver() || c.position.Index < minIndex
+	}
+	if len(candidates) > 1 {
+		candidates = slices.DeleteFunc(candidates, func(id uint64) bool { return id == c.proposer.failedTransferee })
 	}
 	if h.transferEnd = now + election.CampaignWindow; c.isLosingVote() {
 		// The candidate first stores its term, which takes about as long as a commit. A block meanwhile would make it lose.

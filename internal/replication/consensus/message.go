@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -79,7 +80,11 @@ type message struct {
 	senderCommit uint64
 	// clock is the wall clock of a leader or a candidate, in microseconds.
 	clock int64
-	token uint64
+	// campaignAge is by how much clock follows that of the first copy of a pre-vote. Only kindPreVote has it.
+	campaignAge time.Duration
+	// isRetry is election.Message.IsRetry. Only kindTimeoutNow has it.
+	isRetry bool
+	token   uint64
 	// roundTrip and pathRoundTrip are those of an incoming relay.Message.
 	roundTrip, pathRoundTrip time.Duration
 	// entries follow entry.
@@ -90,8 +95,13 @@ func (m *message) encode(self uint32) relay.Message {
 	payload := appendUvarints(append(make([]byte, 0, 40), messageVersion, byte(m.kind)),
 		uint64(m.fromIncarnation), uint64(m.toIncarnation), m.term, m.entry.Term, m.entry.Index, m.commit,
 		encodeBool(m.reject), m.rejectHint, m.senderCommit, uint64(m.clock), m.token, encodeBool(m.isUnconfirmed), encodeBool(m.isForHandover))
-	if m.kind == kindAnswer {
+	switch m.kind {
+	case kindAnswer:
 		payload = appendUvarints(payload, m.last.Term, m.last.Index, m.changeCount)
+	case kindPreVote:
+		payload = appendUvarints(payload, uint64(m.campaignAge.Microseconds()))
+	case kindTimeoutNow:
+		payload = appendUvarints(payload, encodeBool(m.isRetry))
 	}
 	var bodies [][]byte
 	for _, entry := range m.entries {
@@ -117,9 +127,14 @@ func decodeMessage(input relay.Message) (message, error) {
 		senderCommit: reader.ReadUvarint(), clock: int64(reader.ReadUvarint()), token: reader.ReadUvarint(),
 		isUnconfirmed: reader.ReadCount("unconfirmed flag", 1) == 1, isForHandover: reader.ReadCount("handover flag", 1) == 1,
 	}
-	if m.kind == kindAnswer {
+	switch m.kind {
+	case kindAnswer:
 		m.last = entryID{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()}
 		m.changeCount = reader.ReadUvarint()
+	case kindPreVote:
+		m.campaignAge = time.Duration(reader.ReadCount("campaign age", math.MaxInt32)) * time.Microsecond
+	case kindTimeoutNow:
+		m.isRetry = reader.ReadCount("retry flag", 1) == 1
 	}
 	if m.kind < kindQuery && (m.term == 0 || m.fromIncarnation == 0) {
 		reader.Failf("raft message has term %d and incarnation %d, expected both above 0", m.term, m.fromIncarnation)

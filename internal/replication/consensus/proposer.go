@@ -45,6 +45,8 @@ type proposer struct {
 	barrier uint64
 	change  Change
 	joins   map[uint32]join
+	// failedTransferee is the Raft id of the last transfer of this term that has timed out, or 0.
+	failedTransferee uint64
 }
 
 // ProposeChange makes this replica propose change whenever it leads, until the
@@ -69,7 +71,7 @@ func (c *Core) setLeading(isLeader bool) {
 	p := &c.proposer
 	p.nextHeartbeat, p.nextBlock, p.lastBlock = c.now.Monotonic, c.now.Monotonic, c.now.Monotonic-idleInterval
 	p.barrier, p.joins = c.disk.last.Index+1, map[uint32]join{}
-	p.window, p.lastTimestamp = uplinkWindow{}, 0
+	p.window, p.lastTimestamp, p.failedTransferee = uplinkWindow{}, 0, 0
 }
 
 // startTerm proposes an empty block behind the library's first entry of the term, which is no block. The two share one

@@ -274,6 +274,7 @@ func (c *Core) deliver(m *raftpb.Message) {
 		fallthrough
 	case kindAppend, kindPreVote, kindVote, kindTimeoutNow:
 		outgoing.clock, outgoing.senderCommit, outgoing.isForHandover = c.now.Wall, c.position.Index, c.election.MustHandOver()
+		outgoing.isRetry = c.proposer.failedTransferee != raft.None
 	}
 	if outgoing.kind == kindPreVote || outgoing.kind == kindVote {
 		c.raft.ownRequest = outgoing

@@ -112,7 +112,7 @@ func (e *Machine) receiveRequest(view *View, message *Message) bool {
 	if message.Kind == Vote || message.Term <= view.Term || message.Last.Precedes(view.Last) {
 		return true
 	}
-	own, next, clock := &e.campaign, &e.schedule, view.Wall+message.ClockOffset.Microseconds()
+	own, next, clock := &e.campaign, &e.schedule, view.Wall+(message.ClockOffset-message.CampaignAge).Microseconds()
 	if view.Last.Precedes(message.Last) || clock < own.startClock || (clock == own.startClock && message.Peer < e.self) {
 		own.hasYielded = true
 	}

@@ -59,6 +59,13 @@ func (e *Machine) acceptsClock(view *View, message *Message) bool {
 	return message.HasValidClock() || message.IsForHandover || e.clocks[0].isInvalid(view) && e.clocks[1].isInvalid(view)
 }
 
+// acceptsTransferClock reports whether the leader's clock is no reason to ignore a Transfer. A voter whose clock is too far
+// ahead would depose the leader and get no vote. If another transfer has failed, it is probably the leader's clock that is behind.
+func acceptsTransferClock(message *Message) bool {
+	isLocalClockAhead := message.ClockOffset+message.RoundTrip < -ClockTolerance
+	return message.IsForHandover || message.HasValidClock() && (!isLocalClockAhead || message.IsRetry)
+}
+
 func (e *Machine) isLocalClockRefused(view *View) bool {
 	return e.clocks[0].refusesLocalClock(view) && e.clocks[1].refusesLocalClock(view)
 }

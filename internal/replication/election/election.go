@@ -102,6 +102,10 @@ type Message struct {
 	HasFalseStamps bool
 	// ClockOffset is the clock of a leader or candidate at sending, minus View.Wall.
 	ClockOffset time.Duration
+	// CampaignAge is the time for which a pre-vote has been repeated. Campaigns are ordered by their starts.
+	CampaignAge time.Duration
+	// IsRetry marks a Transfer after another has timed out in the same term.
+	IsRetry bool
 	// IsForHandover is Machine.MustHandOver of a candidate, or of the leader that sends a Transfer.
 	IsForHandover bool
 	// RoundTrip is the longest round trip of the links that the message has crossed.
@@ -208,7 +212,7 @@ func (e *Machine) Receive(view *View, message *Message) Action {
 		e.observeCampaign(view, message)
 	}
 	if message.Kind == Append || message.Kind == Heartbeat || message.Kind == PreVote {
-		e.observeClock(view, message) // A Vote may be repeated for seconds with its first reading.
+		e.observeClock(view, message)
 	}
 	isDelivered := false
 	switch message.Kind {
@@ -219,7 +223,7 @@ func (e *Machine) Receive(view *View, message *Message) Action {
 	case PreVoteResponse, VoteResponse:
 		isDelivered = e.receiveResponse(view, message)
 	case Transfer:
-		isDelivered = view.IsEligible && !view.IsLagging && (message.HasValidClock() || message.IsForHandover)
+		isDelivered = view.IsEligible && !view.IsLagging && acceptsTransferClock(message)
 	case Nomination:
 		return e.receiveNomination(view, message)
 	}

@@ -50,6 +50,39 @@ func TestQuorumWithAFastClockElectsALeader(t *testing.T) {
 	}
 }
 
+// The leader transfers to a random follower. In every third run, it is the leader's clock that is behind.
+func TestTransferElectsNoFastClock(t *testing.T) {
+	t.Parallel()
+	keys := newKeyring(t, 4)
+	var worst time.Duration
+	for seed := *firstSeed; seed < *firstSeed+60**scenarioSeeds; seed++ {
+		c := startSteadyCluster(t, options{seed: seed, voterCount: 4, latency: 2 * time.Millisecond, keys: keys})
+		leader := c.findLeader()
+		skewed := c.machines[(leader.index+1)%4]
+		skewed.clockOffset = c.drawDuration(600*time.Millisecond, 1400*time.Millisecond)
+		// A step would end its term.
+		for seed%3 == 0 && skewed.clockOffset > 0 {
+			step := min(skewed.clockOffset, 50*time.Millisecond)
+			leader.clockOffset, skewed.clockOffset = leader.clockOffset-step, skewed.clockOffset-step
+			c.runFor(time.Second)
+		}
+		c.runFor(time.Second)
+		leader.process.handle(leader.process.core.Retire)
+		c.schedule(time.Second, func() { c.crashProcess(leader) })
+		duration := c.measureFailover(leader)
+		requireNoViolation(t, c)
+		if worst = max(worst, duration); duration > failoverLimit {
+			t.Errorf("seed %d: failover took %v, expected at most %v", seed, duration, failoverLimit)
+		}
+		for term, replica := range c.history.leaders {
+			if replica == skewed.index && skewed.clockOffset != 0 {
+				t.Errorf("seed %d: replica %d has led term %d with a clock offset of %v", seed, replica, term, skewed.clockOffset)
+			}
+		}
+	}
+	t.Logf("maximum %v", worst)
+}
+
 // A voter stores no block that is ahead of its own clock, whatever other voters say about the time.
 func TestQuorumWithASlowClockCommitsNothing(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
