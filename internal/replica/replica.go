@@ -184,6 +184,8 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 			relay.ChannelConsensus: func(message relay.Message) {
 				if node := r.node.Load(); node != nil {
 					node.Receive(message)
+				} else if r.condition.Load().state == api.Starting {
+					r.network.Send(consensus.ReportOpening(r.config.Index, message)...)
 				}
 			},
 			relay.ChannelCertifier: func(message relay.Message) {

@@ -24,20 +24,20 @@ These were rejected by reasoning, not by runs.
 **Fix.** An answer says whether its sender is confirmed, where its log ends, and how many changes of the members it has. A quorum signs each acknowledged write, so the answers of confirmed voters that meet every
 majority are conclusive, and the check ends as before. Otherwise:
 
-- The check waits for all voters, for up to 5 s from the moment at which it would have ended. A voter that is only declared lost is awaited too.
+- The check waits for all voters, for up to 5 s from the moment at which it would have ended. A voter that is only declared lost is awaited too. One that is still opening its files says so, and gets up to 30 s.
 - Until it has a leader, the replica keeps asking the silent ones. A first answer with a later term resumes the check.
 - It supports no candidate behind the log of a voter that has answered within 5 s, for up to 30 s.
 
 **Wrong guess.** I first called the answers conclusive only once the log had reached their commit position, because an old log may have other voters. That delayed the vote of each lagging voter beside a
 stopped one, which `TestNoSupportForALogBehindTheAnswers` showed. The count of changes asks the same question exactly.
 
-**Cost.** A start of half of the voters or more takes 5 s longer if a voter is down: a power loss, an upgrade, a first start, or a start with `--lost-voters`. It takes up to 30 s longer if the only voter with the
+**Cost.** A start of half of the voters or more takes 5 s longer if a voter is down: a power loss, an upgrade, a first start, or a start with `--lost-voters`. It takes up to 30 s longer if a voter's start hangs, or the only one with the
 longest log answers but cannot store a term. An answer has three more fields. A failover and the restart of a minority are unchanged.
 
 The wait changes the random draws of every simulation. The two tests of the loaded partition name seeds, and the [known miss](../failover-writes.md#still-open) moved from seed 47 to seed 28 (3.06 s without a certificate).
 They now start with `CoreConfig.HasNewLog`, which gives each seed its former partition.
 
-**Still open.** The write is lost if every voter that has it stays unreachable for those 5 s, which includes one that is still opening its files (`TestKnownIssueOldDisksLoseTheBlocksOfAnUnreachableVoter`).
+**Still open.** The write is lost if every voter that has it stays unreachable for those 5 s (`TestKnownIssueOldDisksLoseTheBlocksOfAnUnreachableVoter`), or exceeds the 30 s.
 If half of the voters have old disks and the leader kept running, they may all give up their Raft ids. Nothing is lost then, but only `restore` continues.
 
-**Tests.** `several_old_disks_test.go` in the simulation and in tests/operations.
+**Tests.** `several_old_disks_test.go` in the simulation and in tests/operations, and `TestInconclusiveCheckWaitsLongerForAVoterThatOpensItsFiles`.

@@ -12,8 +12,40 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
 
-// The intact voter is paused until the others, which are a quorum, have heard each other. Replica 0 is the intact one,
-// the last has missed the write, and the rest start from copies that precede it.
+// rollBackAroundAWrite acknowledges a write without the last replica, and kills all. Only replica 0 keeps the write, because
+// the rest get copies that precede it.
+func (f *fixture) rollBackAroundAWrite() {
+	t, copyDirectory, stale := f.t, f.t.TempDir(), len(f.Replicas)-1
+	getCopyPath := func(process *cluster.Process) string {
+		return filepath.Join(copyDirectory, filepath.Base(process.Directory))
+	}
+	requireNoError(t, f.Stop())
+	for _, process := range f.Replicas[1:stale] {
+		requireNoError(t, os.CopyFS(getCopyPath(process), os.DirFS(process.DataDirectory())))
+	}
+	clustertest.StartAll(t, f.Cluster)
+	requireNoError(t, f.Replicas[stale].Stop())
+	f.mustWriteProfiles(1)
+	f.waitUntilWritesAreCommitted(0)
+	f.Kill()
+	for _, process := range f.Replicas[1:stale] {
+		requireNoError(t, errors.Join(os.RemoveAll(process.DataDirectory()), os.Rename(getCopyPath(process), process.DataDirectory())))
+	}
+}
+
+// The intact voter repeats the read of its state for over 6 s before it opens its log.
+func TestOldDisksLoseNoWriteOfAVoterThatOpensItsFilesSlowly(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.rollBackAroundAWrite()
+	repair := f.startWithUnreadableState(0)
+	requireNoError(t, errors.Join(f.Replicas[1].Start(), f.Replicas[2].Start(), f.Replicas[3].Start()))
+	f.waitUntilVoting(3)
+	repair()
+	f.requireAcknowledged(3)
+}
+
+// The intact voter is paused until the others, which are a quorum, have heard each other.
 func TestOldDisksLoseNoWriteOfAVoterThatAnswersLast(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -25,24 +57,11 @@ func TestOldDisksLoseNoWriteOfAVoterThatAnswersLast(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, copyDirectory := startFixture(t, test.options), t.TempDir()
-			stale := len(f.Replicas) - 1
-			rolledBack := f.Replicas[1:stale]
-			requireNoError(t, f.Stop())
-			for _, process := range rolledBack {
-				requireNoError(t, os.CopyFS(filepath.Join(copyDirectory, filepath.Base(process.Directory)), os.DirFS(process.DataDirectory())))
-			}
-			clustertest.StartAll(t, f.Cluster)
-			requireNoError(t, f.Replicas[stale].Stop())
-			f.mustWriteProfiles(1)
-			f.waitUntilWritesAreCommitted(0)
-			f.Kill()
+			f, stale := startFixture(t, test.options), test.options.Replicas-1
+			f.rollBackAroundAWrite()
 			requireNoError(t, f.Replicas[0].Start())
 			f.waitForReason(0, "to answer")
 			f.Replicas[0].Pause()
-			for _, process := range rolledBack {
-				requireNoError(t, errors.Join(os.RemoveAll(process.DataDirectory()), os.Rename(filepath.Join(copyDirectory, filepath.Base(process.Directory)), process.DataDirectory())))
-			}
 			for index := 1; index <= stale; index++ {
 				f.Replicas[index] = cluster.NewProcess(f.Replicas[index].Directory, cluster.StartOptions{Executable: clustertest.GetExecutable(t), Arguments: test.arguments})
 				requireNoError(t, f.Replicas[index].Start())

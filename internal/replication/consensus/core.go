@@ -197,6 +197,10 @@ func (c *Core) Receive(now Time, input relay.Message) error {
 	case c.raft.node == nil:
 	case m.kind == kindAnswer:
 		c.handleAnswer(&m)
+	case m.kind == kindOpening:
+		if m.token == c.recovery.token {
+			c.recovery.check.openingTime = c.now.Monotonic
+		}
 	case m.kind == kindEntries:
 		c.handleEntries(&m)
 	case m.kind == kindJoin:

@@ -44,6 +44,8 @@ const (
 	kindJoin
 	// kindNomination asks a voter whose log is longer than that of the sender, a candidate in term, to campaign.
 	kindNomination
+	// kindOpening repeats the token of a kindQuery that its sender cannot answer yet.
+	kindOpening
 )
 
 // getRaftTypes returns the library's message types, indexed by messageKind.
@@ -120,7 +122,7 @@ func decodeMessage(input relay.Message) (message, error) {
 		reader.Failf("version is %d, expected %d", version, messageVersion)
 	}
 	m := message{
-		kind: messageKind(reader.ReadCount("kind", int(kindNomination))), peer: input.From, roundTrip: input.RoundTrip, pathRoundTrip: input.PathRoundTrip,
+		kind: messageKind(reader.ReadCount("kind", int(kindOpening))), peer: input.From, roundTrip: input.RoundTrip, pathRoundTrip: input.PathRoundTrip,
 		fromIncarnation: readIncarnation(&reader), toIncarnation: readIncarnation(&reader),
 		term: reader.ReadUvarint(), entry: entryID{Term: reader.ReadUvarint(), Index: reader.ReadUvarint()},
 		commit: reader.ReadUvarint(), reject: reader.ReadCount("reject flag", 1) == 1, rejectHint: reader.ReadUvarint(),

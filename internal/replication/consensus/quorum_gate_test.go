@@ -44,6 +44,25 @@ func TestCheckOfAnOddCountWaitsForOneMoreAnswer(t *testing.T) {
 	s.waitForPreVote()
 }
 
+func TestInconclusiveCheckWaitsLongerForAVoterThatOpensItsFiles(t *testing.T) {
+	for _, openingTime := range []time.Duration{0, 10 * time.Second, time.Hour} {
+		s := startScriptedCore(t)
+		s.receive(message{kind: kindAnswer, token: s.core.recovery.token, term: 1, entry: genesisEntry, isUnconfirmed: true}, 1, 2)
+		for s.core.recovery.isChecking && s.now.Monotonic < time.Minute {
+			for _, query := range s.sent {
+				if query.kind == kindQuery && query.peer == 3 && s.now.Monotonic < openingTime {
+					requireNoError(t, s.core.Receive(s.now, ReportOpening(3, query.encode(0))[0]))
+				}
+			}
+			s.sent = nil
+			s.advanceTime(TickInterval)
+		}
+		if expected := min(openingTime+answerTimeout, reachableTimeout); (s.now.Monotonic - expected).Abs() > time.Second/2 {
+			t.Errorf("the check has ended after %v with an opening time of %v, expected %v", s.now.Monotonic, openingTime, expected)
+		}
+	}
+}
+
 func TestUnconfirmedVotersNeedOneMoreVoteAndAcknowledgement(t *testing.T) {
 	s := startScriptedCoreOf(t, Genesis{Voters: []uint32{0, 1, 2, 3, 4}})
 	s.answerCheck(1, 2, 3)

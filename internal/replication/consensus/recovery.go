@@ -62,7 +62,7 @@ func (c *Core) startRecovery() {
 	r.isJoining = c.disk.state.Incarnation == 0
 	r.isChecking = !r.isJoining
 	r.token, r.started, r.nextRequest = c.config.Random.Uint64(), c.now.Monotonic, c.now.Monotonic
-	r.check.answers, r.check.deadline = map[uint32]checkAnswer{}, 0
+	r.check.answers, r.check.quorumTime = map[uint32]checkAnswer{}, 0
 }
 
 func (c *Core) getQueryInterval() time.Duration {
@@ -179,9 +179,9 @@ func (c *Core) getWaitReason() string {
 		return fmt.Sprintf("the log ends at height %d, but the voters changed at height %d; waiting for a peer with the later blocks", c.position.Height, r.minHeight)
 	case r.isChecking && c.isSoleVoter():
 		return "waiting briefly for voters that this disk does not know, in case it is an old copy"
-	case r.isChecking && c.now.Monotonic < r.check.deadline:
-		return fmt.Sprintf("waiting up to %v for the voters %v, which have the only copy of the last blocks if several disks are old copies",
-			answerTimeout, r.check.awaitedVoters[:min(len(r.check.awaitedVoters), maxListedVoters)])
+	case r.isChecking && r.check.isWaitingForRest(c.now.Monotonic):
+		return fmt.Sprintf("waiting up to %v for the voters %v, or %v while they open their files, because they may have blocks that several old disks have lost",
+			answerTimeout, r.check.awaitedVoters[:min(len(r.check.awaitedVoters), maxListedVoters)], reachableTimeout)
 	case r.isChecking:
 		return fmt.Sprintf("waiting for more of the voters %v to answer, because they may have blocks that this disk has lost; start them, if necessary with an empty data directory; %s",
 			r.check.awaitedVoters[:min(len(r.check.awaitedVoters), maxListedVoters)], lostVotersHint)
@@ -207,11 +207,11 @@ func (c *Core) finishCheck() {
 	if !r.check.hasMajority(c.config.Self, c.position.Membership) || !r.check.isRollbackSafe(c.config.Self, c.position.Index, sets, c.isLost) {
 		return
 	}
-	r.check.deadline = cmp.Or(r.check.deadline, c.now.Monotonic+answerTimeout)
+	r.check.quorumTime = cmp.Or(r.check.quorumTime, c.now.Monotonic)
 	// CoreConfig.LostVoters does not count here, since an operator can be wrong about a voter that runs.
 	lacksAnswers := slices.ContainsFunc(r.check.listAwaitedVoters(c.config.Self, sets), func(voter uint32) bool { return !r.isLost[voter] })
 	isConclusive := r.check.isConclusive(sets)
-	if !isConclusive && (lacksAnswers || r.check.hasObsoleteVoters(sets)) && c.now.Monotonic < r.check.deadline {
+	if !isConclusive && (lacksAnswers || r.check.hasObsoleteVoters(sets)) && r.check.isWaitingForRest(c.now.Monotonic) {
 		return
 	}
 	if r.isChecking = false; isConclusive {

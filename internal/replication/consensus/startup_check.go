@@ -5,14 +5,16 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/election"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
 )
 
 const (
 	// answerTimeout is the time after which a voter that does not answer counts as unreachable. It exceeds a round trip
 	// over the slowest links that the cluster tolerates.
 	answerTimeout = 5 * time.Second
-	// longerLogTimeout is the time that a reachable voter with a longer log has to win an election. Its disk may be full or hung.
-	longerLogTimeout = 30 * time.Second
+	// reachableTimeout is the time that a reachable voter has to open its files, and with a longer log to win an election.
+	// Its disk may be full or hung.
+	reachableTimeout = 30 * time.Second
 )
 
 // startupCheck collects the terms and commit positions of the other voters, because an old copy of a disk looks
@@ -32,8 +34,22 @@ type startupCheck struct {
 	changeCount uint64
 	// awaitedVoters holds the last result of listAwaitedVoters.
 	awaitedVoters []uint32
-	// deadline ends the wait for those. It is 0 until a quorum has answered.
-	deadline time.Duration
+	// quorumTime is when the answers first sufficed for one old disk, or 0. openingTime is that of the last kindOpening.
+	quorumTime, openingTime time.Duration
+}
+
+// ReportOpening returns what replica self sends for a message of relay.ChannelConsensus while it first opens its files.
+func ReportOpening(self uint32, input relay.Message) []relay.Message {
+	query, err := decodeMessage(input)
+	if err != nil || query.kind != kindQuery {
+		return nil
+	}
+	return []relay.Message{(&message{kind: kindOpening, peer: query.peer, token: query.token}).encode(self)}
+}
+
+// isWaitingForRest reports whether the voters outside the quorum still have time to answer.
+func (s *startupCheck) isWaitingForRest(now time.Duration) bool {
+	return s.quorumTime != 0 && now < min(max(s.quorumTime, s.openingTime)+answerTimeout, s.quorumTime+reachableTimeout)
 }
 
 // checkAnswer is the newest answer of one voter.
@@ -47,7 +63,7 @@ type checkAnswer struct {
 
 // isAheadOf reports whether the voter must win an election in place of a candidate whose log ends at last.
 func (a checkAnswer) isAheadOf(last entryID, now time.Duration) bool {
-	return last.Precedes(a.last) && now < min(a.lastTime+answerTimeout, a.firstTime+longerLogTimeout)
+	return last.Precedes(a.last) && now < min(a.lastTime+answerTimeout, a.firstTime+reachableTimeout)
 }
 
 func (s *startupCheck) hasAnswered(voter uint32) bool {
