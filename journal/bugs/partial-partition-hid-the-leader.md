@@ -29,6 +29,7 @@ The first three were rejected by reasoning, not by runs.
 - A replica's parent was the link of its own blocks. Routes differ by receiver, so two replicas were each other's parent. It is now the link with the fewest hops.
 - A voter that heard the leader, but had no route to it, took no detour.
 - After the leader was cut off, outdated parents formed a cycle that kept a dependent forever, and dropped the votes for it. Seed 6 of `TestTimeLimits/gradual_partition` took 4.1 s. A detour now lasts only while the parent receives blocks.
+- A new leader kept the parent of its time as a follower, which closed a cycle through it. Random schedule 1186 left one voter without blocks, and is now a test.
 
 **Cost.** A status has two or three more bytes, and each routed message one more map lookup. Up to 8 replicas take no detours.
 

@@ -42,7 +42,7 @@ type detours struct {
 // hasOffer reports whether the parent offers a detour. Outdated parents can form a cycle, which would keep its dependents
 // forever. But only broadcasts renew an offer, and one that enters the cycle replaces a parent.
 func (d *detours) hasOffer() bool {
-	return d.parent != nil && d.parent.isIn(tierFast) && d.parent.status.hasSource
+	return d.parent != nil && d.parent.isIn(tierFast) && d.parent.status.hasSource && d.parent.status.source == d.source
 }
 
 func (d *detours) isDependent(now time.Time) bool {
@@ -81,6 +81,12 @@ func (t *topology) announceDependents(now time.Time) {
 	if d := &t.detours; d.hasDependents(now) {
 		d.parent.statusDue, t.nextCheck = true, now
 	}
+}
+
+// recordBroadcast takes each broadcast of this replica. Its former parent would close a cycle.
+func (t *topology) recordBroadcast(now time.Time) {
+	t.setParent(now, t.self, nil)
+	t.detours.sentAt = now
 }
 
 // recordArrival takes each envelope of a peer.
@@ -184,7 +190,7 @@ func (t *topology) findDetour(now time.Time, destination uint32) *link {
 	if child := d.children[destination]; child != nil && (d.isSending(now) || d.hasOffer()) {
 		return child
 	}
-	if destination == d.source && d.hasDependents(now) && !d.isSending(now) {
+	if destination == d.source && d.hasDependents(now) {
 		return d.parent
 	}
 	return nil

@@ -93,7 +93,7 @@ func (r *Router) Send(now time.Time, messages ...Message) error {
 			outgoing.bodies = append(outgoing.bodies, r.cache.intern(now, data))
 		}
 		if message.IsBroadcast {
-			r.topology.detours.sentAt = now
+			r.topology.recordBroadcast(now)
 		}
 		outgoing.computeChecksum()
 		if message.To != Everyone {

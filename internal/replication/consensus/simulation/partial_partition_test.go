@@ -50,6 +50,12 @@ func TestPartialPartitionLeavesNoVoterOfTheMajorityBehind(t *testing.T) {
 	}
 }
 
+// In this schedule, a follower on a detour's path becomes the leader.
+func TestDetoursFormNoCycleThroughANewLeader(t *testing.T) {
+	t.Parallel()
+	requireNoViolation(t, runRandomSchedule(1186, newKeyring(t, maxRandomReplicas), bugNone, nil))
+}
+
 // A new member takes a new index, so replacements leave gaps in the relay's grid. See journal/bugs/partial-partition-after-replacements.md.
 func TestPartialPartitionAfterReplacementsKeepsTheTimeLimits(t *testing.T) {
 	t.Parallel()
