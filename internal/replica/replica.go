@@ -244,7 +244,7 @@ func (r *Replica) Run(ctx context.Context) error {
 			err = errors.Join(err, r.returnToOriginal())
 		case isDiskFull(err) && r.paths.IsOriginalRedundant():
 			err = errors.Join(err, r.deleteOriginal())
-		case errors.Is(err, store.ErrUnrepaired), errors.Is(err, store.ErrCorrupt) && errors.Is(err, diskread.ErrUnreadable):
+		case isUnreadable(err):
 			r.isStateUnreadable = true
 		case errors.Is(err, store.ErrCorrupt):
 			err = errors.Join(err, r.markStateCorrupt())
@@ -261,6 +261,11 @@ func (r *Replica) Run(ctx context.Context) error {
 func isUnknownFormat(err error) bool {
 	return errors.Is(err, checkpoint.ErrUnknownVersion) || errors.Is(err, store.ErrUnknownVersion) || errors.Is(err, raftlog.ErrUnknownVersion) ||
 		errors.Is(err, slotfile.ErrUnknownVersion)
+}
+
+// isUnreadable reports whether err is damage that may pass, or that a peer may yet repair.
+func isUnreadable(err error) bool {
+	return errors.Is(err, store.ErrUnrepaired) || errors.Is(err, store.ErrCorrupt) && errors.Is(err, diskread.ErrUnreadable)
 }
 
 func isDiskFull(err error) bool {

@@ -64,6 +64,15 @@ func (r *Replica) openStoreAt(ctx context.Context, path string) (*openedStore, e
 	return &openedStore{opened, metadata}, nil
 }
 
+// probeState returns the error with which the state at path opens.
+func (r *Replica) probeState(ctx context.Context, path string) error {
+	opened, err := r.openStoreAt(ctx, path)
+	if err != nil {
+		return err
+	}
+	return opened.Close()
+}
+
 // markStateCorrupt makes the replica wait for a state sync.
 func (r *Replica) markStateCorrupt() error {
 	versions, err := r.paths.GetStateDirectory().ListVersions()

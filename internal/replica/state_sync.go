@@ -73,8 +73,15 @@ func (r *Replica) syncState(ctx context.Context, node *consensus.Node, fetcher *
 				err = errors.Join(err, r.deleteStates())
 			}
 			return result, err
-		case !errors.Is(err, statesync.ErrNoSource) || r.isStateUnreadable:
+		case !errors.Is(err, statesync.ErrNoSource), r.isStateUnreadable && before.IsEmpty():
 			return result, err
+		case r.isStateUnreadable:
+			// The node keeps running meanwhile, because the syncs of other such voters need its log to confirm a position.
+			openErr := r.probeState(ctx, before.CurrentPath)
+			if !isUnreadable(openErr) {
+				return result, err
+			}
+			r.logger.Error("the state is still unreadable", "error", fmt.Errorf("%w; state sync: %w", openErr, err))
 		}
 		r.setCondition(api.Syncing, err.Error())
 		if err := r.checkOriginal(ctx, ownHeight); err != nil {

@@ -98,3 +98,21 @@ func TestReplicaSyncsIfThePeersHaveChangedItsLostData(t *testing.T) {
 	requireNoError(t, f.Replicas[3].Stop())
 	mustRunCommand(t, "check", "--dir", f.Replicas[3].Directory)
 }
+
+// TestVotersWithUnreadableStatesSyncFromTheLastIntactOne needs the logs of the damaged voters, to confirm the position of that state.
+// The second starts once the first has failed a sync, so their attempts do not coincide.
+func TestVotersWithUnreadableStatesSyncFromTheLastIntactOne(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.mustWriteProfiles(10)
+	f.requireAcknowledged(0, 1, 2, 3)
+	requireNoError(t, f.Stop())
+	requireNoError(t, f.Replicas[3].Start())
+	f.startWithUnreadableState(0)
+	f.waitUntilLogContains(0, "confirm the log position")
+	f.startWithUnreadableState(1)
+	for _, index := range []int{0, 1, 3} {
+		f.waitUntilVoting(index)
+	}
+	f.requireAcknowledged(0, 1, 3)
+}
