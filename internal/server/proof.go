@@ -76,7 +76,11 @@ func acquireExchange(pool *sync.Pool) *exchange {
 	if pooled, isReused := pool.Get().(*exchange); isReused {
 		return pooled
 	}
-	return &exchange{pool: pool}
+	e := &exchange{pool: pool}
+	for _, prover := range []*store.Prover{&e.prover, &e.tierReader} {
+		prover.YieldsToCommits, prover.IsLarge = true, pool == &largeExchanges
+	}
+	return e
 }
 
 func (e *exchange) release() { e.pool.Put(e) }

@@ -8,7 +8,12 @@ import (
 // Prover is a prover.Prover of this engine's snapshots. The zero value is ready for Reset, and must not be copied afterwards.
 type Prover struct {
 	prover.Prover
-	proven provenSnapshot
+	// YieldsToCommits makes the proof fail with ErrExpired before its next batch of disk reads, once its snapshot has expired and
+	// the next commit lacks memory. Only the disk makes a proof slow, and nothing can be freed while its snapshot is pinned.
+	YieldsToCommits bool
+	// IsLarge denies the proof the priority of queries at the disk. Reset reads both of these fields.
+	IsLarge bool
+	proven  provenSnapshot
 }
 
 // Reset starts a new proof. Call Reset(nil) before a prover is pooled, so that it retains no leaves.
@@ -19,20 +24,26 @@ func (p *Prover) Reset(snapshot *Snapshot) {
 		used.release()
 	}
 	clear(p.proven.sources)
-	if p.proven = (provenSnapshot{snapshot, p.proven.sources[:0]}); snapshot != nil {
+	purpose := queryRead
+	if p.IsLarge {
+		purpose = lookupRead
+	}
+	if p.proven = (provenSnapshot{snapshot, purpose, p.YieldsToCommits, p.proven.sources[:0]}); snapshot != nil {
 		p.Prover.Reset(&p.proven)
 	}
 }
 
 // provenSnapshot is a prover.Snapshot that keeps the sources of one proof, and with them the leaves that were not cached.
 type provenSnapshot struct {
-	snapshot *Snapshot
-	sources  []*source
+	snapshot        *Snapshot
+	purpose         readPurpose
+	yieldsToCommits bool
+	sources         []*source
 }
 
 func (p *provenSnapshot) GetQueryTree(name string) prover.Tree {
-	reader, source := Tree{snapshot: p.snapshot, state: p.snapshot.trees[name], purpose: queryRead}.open()
-	source.reusesMemory = true
+	reader, source := Tree{snapshot: p.snapshot, state: p.snapshot.trees[name], purpose: p.purpose}.open()
+	source.reusesMemory, source.yieldsToCommits = true, p.yieldsToCommits
 	p.sources = append(p.sources, source)
 	return reader
 }

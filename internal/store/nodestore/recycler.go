@@ -16,6 +16,17 @@ func (s *Store) ExpireBefore(oldest *Snapshot) {
 	s.recycler.oldestVersion = max(s.recycler.oldestVersion, oldest.version)
 }
 
+// isBlockingCommits reports whether a pin of s keeps memory that the next commit needs, and that would be free without it.
+func (s *Snapshot) isBlockingCommits() bool {
+	if s.view != nil || s.store.CanFitCommit() {
+		return false
+	}
+	r := &s.store.recycler
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return s.version < r.oldestVersion
+}
+
 // recycler frees the blocks that have left the latest trees. One that left while snapshot n was the latest is reachable
 // from any snapshot up to n and from no later one, so it is free once all of those have expired.
 //

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // expireAll frees what the snapshots before a new one retain, as far as no hold needs it.
@@ -63,4 +65,30 @@ func TestEvictionsDoNotEnlargeTheReserve(t *testing.T) {
 	if g.putNumbers(t, store, nil); store.cache.turnoverBytes.Load() > 100<<10 {
 		t.Errorf("turnoverBytes is %d after evictions of %d bytes, expected about 0", store.cache.turnoverBytes.Load(), store.cache.retiredBytes.Load())
 	}
+}
+
+func TestProofEndsOnlyWhenItsExpiredSnapshotBlocksCommits(t *testing.T) {
+	g := newGenerator(1)
+	store, _ := g.openNumbers(t, 2<<20)
+	proveNumber := func(snapshot *Snapshot, number int) error {
+		prover := Prover{YieldsToCommits: true}
+		prover.Reset(snapshot)
+		defer prover.Reset(nil)
+		_, err := prover.Lookup(nil, "numbers", [][]byte{getNumberKey(number)}, trie.AllParts)
+		return err
+	}
+	old := store.Latest()
+	pin, err := old.Pin()
+	requireNoError(t, err)
+	defer pin.Release()
+	g.putNumbers(t, store, []int{0})
+	requireNoError(t, proveNumber(old, numberCount/4))
+	for store.cache.retiredBytes.Load() < 2<<20 {
+		g.putNumbers(t, store, []int{g.IntN(100)})
+	}
+	requireErrorIs(t, proveNumber(old, numberCount/2), engine.ErrExpired)
+	requireNoError(t, proveNumber(store.Latest(), numberCount/2))
+	// The reader of a commit, or of a purge, has to finish.
+	_, _, err = old.CopyValue("numbers", getNumberKey(numberCount-1))
+	requireNoError(t, err)
 }

@@ -32,7 +32,7 @@ const (
 	// prefetchRead is executionRead for Store.PrefetchChanges. Its many reads must not delay the dependent ones of an execution or a commit.
 	prefetchRead
 	queryRead
-	// lookupRead is queryRead without its priority at the disk, for the admission of writes.
+	// lookupRead is queryRead without its priority at the disk, for the admission of writes and for large queries.
 	lookupRead
 	backgroundRead
 	// mergeRead caches nothing, because the stub is about to be replaced.
@@ -51,6 +51,8 @@ type source struct {
 	requiresCache bool
 	// reusesMemory means that no key or value is used after release.
 	reusesMemory bool
+	// yieldsToCommits makes a load fail with ErrExpired while the pin of snapshot blocks a commit.
+	yieldsToCommits bool
 	// budgetBytes, unless nil, is the size that this and other sources may still load. Beyond it, a load fails with errCacheFull.
 	budgetBytes *atomic.Int64
 	// unlisted has the stubs that are in no snapshot, and so must stay out of the leafTable.
@@ -223,6 +225,9 @@ func getBatchLength(loads []leafLoad) int {
 }
 
 func (s *source) loadBatch(loads []leafLoad) error {
+	if s.yieldsToCommits && s.snapshot.isBlockingCommits() {
+		return engine.ErrExpired
+	}
 	store := s.snapshot.store
 	cachedBytes, privateBytes := s.admitLoads(loads)
 	if cachedBytes > 0 {
