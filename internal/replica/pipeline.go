@@ -50,8 +50,9 @@ type pipeline struct {
 	// skipsSignatures is set by updateSignatureChecks.
 	skipsSignatures atomic.Bool
 
-	machine *state.Machine
-	timer   flow.ExecutionTimer
+	priority executionPriority
+	machine  *state.Machine
+	timer    flow.ExecutionTimer
 
 	// Only the goroutine of commitBlocks uses these. They describe the state after the last block.
 	position   consensus.Position
@@ -207,6 +208,7 @@ func (p *pipeline) finishBlock(ctx context.Context, block *preparedBlock, snapsh
 	r.metrics.executedWrites.Add(float64(len(block.writes) - len(effects.Deferred)))
 	if getTimedWork(block.content) > 0 {
 		p.timer.FinishBlock(time.Now(), effects.Work)
+		p.priority.finishBlock()
 	}
 	r.builder.hasJobs.Store(effects.HasJobs)
 	r.allowances.addBlock(block.content, effects)

@@ -77,6 +77,7 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 		allowance := getTimedWork(content)
 		if p.replica.flowWindow.AddCommitted(block.Timestamp, allowance); allowance > 0 {
 			p.timer.StartBlock(time.Now(), allowance)
+			p.priority.startBlock(time.Now())
 		}
 		if len(content.Writes) > 0 && !sendUnlessDone(ctx, p.unprepared, struct{}{}) {
 			return nil

@@ -21,6 +21,8 @@ const (
 	maxQueueTimeout = 8 * time.Second
 	// taskOverhead is about the time to receive a request and send its response, which no task measures.
 	taskOverhead = 25 * time.Microsecond
+	// maxRunnablePerProcessor limits the goroutines that admitted tasks can put ahead of a step of consensus or execution.
+	maxRunnablePerProcessor = 4
 	// flowCount is the width of taskClass.queuedFlows.
 	flowCount = 32
 )
@@ -44,7 +46,9 @@ type admissionQueue struct {
 
 // taskClass has the tasks of one kind of request.
 type taskClass struct {
-	flows [flowCount]taskFlow
+	// maxRunnableCount is the number of goroutines that wait for a processor at which the class starts no second task.
+	maxRunnableCount int
+	flows            [flowCount]taskFlow
 	// Bit n of queuedFlows is set while flows[n] has a task.
 	queuedFlows uint32
 	activeCount int
@@ -69,7 +73,7 @@ func getFlowIndex(client netip.Addr, bodyBytes int) int {
 }
 
 func (q *admissionQueue) addClass() *taskClass {
-	class := new(taskClass)
+	class := &taskClass{maxRunnableCount: maxRunnablePerProcessor * q.processorCount}
 	q.classes = append(q.classes, class)
 	return class
 }
@@ -85,7 +89,7 @@ func (q *admissionQueue) push(t *task) {
 
 // pop returns a task that has timed out, or else the next one, which is then active, or nil. Without hasCapacity, only
 // a class without an active task may start one, so that tasks which wait for the disk never block another class.
-func (q *admissionQueue) pop(now time.Time, hasCapacity bool) (t *task, hasTimedOut bool) {
+func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int) (t *task, hasTimedOut bool) {
 	arrivalTimeout := min(max(time.Duration(q.length/q.processorCount)*refusalInterval, minQueueTimeout), maxQueueTimeout)
 	var nextClass *taskClass
 	var nextFlow *taskFlow
@@ -103,7 +107,7 @@ func (q *admissionQueue) pop(now time.Time, hasCapacity bool) (t *task, hasTimed
 				leastUsed = flow
 			}
 		}
-		mayStart := leastUsed != nil && (hasCapacity || class.activeCount == 0)
+		mayStart := leastUsed != nil && (hasCapacity && runnableCount < class.maxRunnableCount || class.activeCount == 0)
 		if mayStart && (nextClass == nil || class.usedTime < nextClass.usedTime) {
 			nextClass, nextFlow = class, leastUsed
 		}

@@ -20,7 +20,7 @@ func describePops(maxCount int, ages ...time.Duration) string {
 		queue.push(queued)
 	}
 	outcomes := []byte(strings.Repeat("-", len(ages)))
-	for next, hasTimedOut := queue.pop(now, maxCount > 0); next != nil; next, hasTimedOut = queue.pop(now, maxCount > 0) {
+	for next, hasTimedOut := queue.pop(now, maxCount > 0, 0); next != nil; next, hasTimedOut = queue.pop(now, maxCount > 0, 0) {
 		if outcomes[indexes[next]] = 'r'; !hasTimedOut {
 			outcomes[indexes[next]], maxCount = 'a', maxCount-1
 		}
@@ -61,7 +61,7 @@ func serveBacklogs(queue *admissionQueue, costs map[*task]time.Duration, duratio
 		queue.push(queued)
 	}
 	for duration > 0 {
-		next, _ := queue.pop(time.Time{}, true)
+		next, _ := queue.pop(time.Time{}, true, 0)
 		queue.finish(next, costs[next]-taskOverhead)
 		usedTimes[next] += costs[next]
 		duration -= costs[next]
@@ -93,12 +93,12 @@ func TestContinuationPrecedesNewRequestsAndOutlastsTheirTimeout(t *testing.T) {
 	continuation := &task{class: class, isContinuation: true, enqueueTime: now.Add(-2 * minQueueTimeout)}
 	queue.push(&task{class: class, enqueueTime: now})
 	queue.push(continuation)
-	if next, hasTimedOut := queue.pop(now, true); next != continuation || hasTimedOut {
+	if next, hasTimedOut := queue.pop(now, true, 0); next != continuation || hasTimedOut {
 		t.Fatalf("the next task is %+v with hasTimedOut %t, expected the continuation to start", next, hasTimedOut)
 	}
-	queue.pop(now, true)
+	queue.pop(now, true, 0)
 	queue.push(continuation)
-	if next, hasTimedOut := queue.pop(now.Add(maxQueueTimeout), false); next != continuation || !hasTimedOut {
+	if next, hasTimedOut := queue.pop(now.Add(maxQueueTimeout), false, 0); next != continuation || !hasTimedOut {
 		t.Errorf("the next task is %+v with hasTimedOut %t, expected the continuation to time out", next, hasTimedOut)
 	}
 }
@@ -108,8 +108,8 @@ func TestClassWithoutAnActiveTaskNeedsNoCapacity(t *testing.T) {
 	class := queue.addClass()
 	queue.push(&task{class: class})
 	queue.push(&task{class: class})
-	first, _ := queue.pop(time.Time{}, false)
-	second, _ := queue.pop(time.Time{}, false)
+	first, _ := queue.pop(time.Time{}, false, 0)
+	second, _ := queue.pop(time.Time{}, false, 0)
 	if first == nil || second != nil {
 		t.Errorf("the started tasks are %v and %v, expected only the first", first, second)
 	}

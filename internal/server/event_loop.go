@@ -14,15 +14,13 @@ const (
 	// work. Half of batchLength is the length of the queue, for each worker, above which another worker starts.
 	batchLength   = 16
 	batchDuration = 2 * time.Millisecond
-	// maxRunnablePerProcessor limits the goroutines that admitted tasks can put ahead of a step of consensus or execution.
-	maxRunnablePerProcessor = 4
-	// Above yieldLag of execution, the reads yield more often.
-	yieldLag = 250 * time.Millisecond
+	// priorityBatchLength replaces batchLength while execution has priority.
+	priorityBatchLength = 2
 	// Above busyLag, the replica declines the requests that allow it. A slow voter that the quorum needs reaches
 	// it before the leader's window, which keeps that voter's lag near 550 ms, has to slow the writes.
 	busyLag = 400 * time.Millisecond
-	// Above maxExcessLag, each further halvingLag halves the number of reads that execute at once, which compete with
-	// execution for cores and the disk. A write overload alone causes no excess lag, so it does not slow the reads.
+	// Above maxExcessLag, execution keeps its priority, and each further halvingLag halves the number of active tasks, whose
+	// reads precede its own at the disk. A write overload alone causes no excess lag, so it does not slow the reads.
 	maxExcessLag, halvingLag = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
@@ -55,7 +53,7 @@ type loopHandler interface {
 	serveConnection(*connection)
 	// answerRequest takes over a queued request. Unless that has timed out, it starts and releases its task.
 	answerRequest(r *request, hasTimedOut bool)
-	getExecutionLag() time.Duration
+	hasExecutionPriority(now time.Time) bool
 	getExcessLag() time.Duration
 }
 
@@ -137,14 +135,13 @@ func (w *worker) run() {
 			continue
 		}
 		now := time.Now()
-		// Execution is a chain of short steps, each of which can wait for a batch. Yielding more often refuses
-		// nothing and leaves no processor idle, so it starts before busyLag.
-		if w.taskCount == batchLength || w.taskCount > 0 && now.Sub(w.batchStart) >= batchDuration ||
-			w.taskCount >= batchLength/8 && l.handler.getExecutionLag() > yieldLag {
+		excessLag := l.handler.getExcessLag()
+		hasPriority := excessLag > maxExcessLag || l.handler.hasExecutionPriority(now)
+		if w.taskCount == batchLength || w.taskCount > 0 && now.Sub(w.batchStart) >= batchDuration || hasPriority && w.taskCount >= priorityBatchLength {
 			w.yield()
 			continue
 		}
-		t, action := l.takeTask(now)
+		t, action := l.takeTask(now, hasPriority, excessLag)
 		switch action {
 		case startAction, refuseAction:
 			w.taskCount++
@@ -185,14 +182,16 @@ const (
 )
 
 // takeTask returns a task with startAction and refuseAction.
-func (l *eventLoop) takeTask(now time.Time) (*task, workerAction) {
+func (l *eventLoop) takeTask(now time.Time, hasExecutionPriority bool, excessLag time.Duration) (*task, workerAction) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if q := &l.queue; q.length > 0 {
-		activeLimit := max(2, l.maxActiveCount>>max(0, (l.handler.getExcessLag()-maxExcessLag)/halvingLag))
-		// Tasks that have left their workers are not bounded by the batches.
-		isCongested := q.activeCount >= q.processorCount && l.countRunnable() >= maxRunnablePerProcessor*q.processorCount
-		t, hasTimedOut := q.pop(now, q.activeCount < activeLimit && !isCongested)
+		activeLimit := max(2, l.maxActiveCount>>max(0, (excessLag-maxExcessLag)/halvingLag))
+		runnableCount := 0
+		if q.activeCount >= q.processorCount { // Tasks that have left their workers are not bounded by the batches.
+			runnableCount = l.countRunnable()
+		}
+		t, hasTimedOut := q.pop(now, q.activeCount < activeLimit && (!hasExecutionPriority || runnableCount == 0), runnableCount)
 		if t != nil && q.length > l.runningCount*batchLength/2 && l.runningCount < min(q.processorCount, activeLimit) {
 			l.startWorkerLocked()
 		}
@@ -201,7 +200,7 @@ func (l *eventLoop) takeTask(now time.Time) (*task, workerAction) {
 			return t, refuseAction
 		case t != nil:
 			return t, startAction
-		case isCongested:
+		case runnableCount > 0:
 			return nil, yieldAction
 		}
 	}

@@ -17,7 +17,7 @@ type diskHandler struct {
 
 func (h *diskHandler) serveConnection(*connection) {}
 
-func (h *diskHandler) getExecutionLag() time.Duration { return 2*busyLag + h.getExcessLag() }
+func (h *diskHandler) hasExecutionPriority(time.Time) bool { return false }
 
 func (h *diskHandler) getExcessLag() time.Duration { return time.Duration(h.lag.Load()) }
 
@@ -37,18 +37,27 @@ func (h *diskHandler) enqueueRead(class *taskClass, age time.Duration) {
 }
 
 func TestNoFurtherTaskStartsWhileGoroutinesWaitForProcessors(t *testing.T) {
-	l := newEventLoop(nil, &diskHandler{}, 100)
-	l.queue.processorCount, l.runningCount = 2, 2
-	class, runnableCount := l.queue.addClass(), 2*maxRunnablePerProcessor
-	l.countRunnable = func() int { return runnableCount }
-	for range 4 {
-		l.queue.push(&task{class: class})
-	}
-	for index, expected := range []workerAction{startAction, startAction, yieldAction, startAction} {
-		if _, action := l.takeTask(time.Time{}); action != expected {
-			t.Fatalf("action %d with %d runnable goroutines is %d, expected %d", index, runnableCount, action, expected)
-		} else if action == yieldAction {
-			runnableCount--
+	const processorCount = 2
+	for _, test := range []struct {
+		runnableCount        int
+		hasExecutionPriority bool
+		expected             workerAction
+	}{
+		{processorCount*maxRunnablePerProcessor - 1, false, startAction},
+		{processorCount * maxRunnablePerProcessor, false, yieldAction},
+		{0, true, startAction},
+		{1, true, yieldAction},
+	} {
+		l := newEventLoop(nil, &diskHandler{}, 100)
+		l.queue.processorCount, l.runningCount = processorCount, processorCount
+		l.countRunnable = func() int { return test.runnableCount }
+		class := l.queue.addClass()
+		// Each processor may have an active task in any case.
+		for index, expected := range []workerAction{startAction, startAction, test.expected} {
+			l.queue.push(&task{class: class})
+			if _, action := l.takeTask(time.Time{}, test.hasExecutionPriority, 0); action != expected {
+				t.Errorf("%+v: action %d is %d, expected %d", test, index, action, expected)
+			}
 		}
 	}
 }

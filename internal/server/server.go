@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"math"
 	"net/http"
 	"runtime"
 	"slices"
@@ -88,6 +89,8 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	} {
 		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath, api.HeadersPath}, path), queue.addClass(), metrics.newRouteMetrics(path)}
 	}
+	// A write overload fills the run queues by itself, and must leave the queries their share. The workers' batches bound those.
+	s.routes[api.QueryPath].class.maxRunnableCount = math.MaxInt
 	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Requests that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
@@ -100,8 +103,8 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	return s
 }
 
-// getExecutionLag implements loopHandler.
-func (s *server) getExecutionLag() time.Duration { return s.replica.GetExecutionLag() }
+// hasExecutionPriority implements loopHandler.
+func (s *server) hasExecutionPriority(now time.Time) bool { return s.replica.HasExecutionPriority(now) }
 
 // getExcessLag implements loopHandler.
 func (s *server) getExcessLag() time.Duration { return s.replica.GetExcessLag() }
@@ -169,7 +172,7 @@ func (s *server) refuse(r *request, err error) {
 
 // checkDeclinable sends the clients that have a choice to other replicas while execution lags.
 func (s *server) checkDeclinable(r *request) error {
-	if s.getExecutionLag() > busyLag && r.uri.QueryArgs().Has(api.DeclinableParameter) {
+	if s.replica.GetExecutionLag() > busyLag && r.uri.QueryArgs().Has(api.DeclinableParameter) {
 		return errBusy
 	}
 	return nil
@@ -194,7 +197,7 @@ func (s *server) toRefusal(err error) *api.Refusal {
 	case errors.Is(err, query.ErrInvalidQuery):
 		return api.Refusef(api.BadRequest, "%v", err)
 	case errors.Is(err, store.ErrExpired):
-		return api.Refusef(api.Overloaded, "the selected root left the window before the request read it")
+		return api.Refusef(api.Overloaded, "the selected root left the window before the request had read it")
 	case !errors.Is(err, store.ErrClosed):
 		s.logger.Error("request failed", "error", err)
 	}
