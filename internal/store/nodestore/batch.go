@@ -230,6 +230,7 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 	next.supersededBytes = base.supersededBytes + retiredBytes
 	s.latest.Store(next)
 	s.raiseLeafLimit()
+	s.cleaner.wakeIfDue()
 	s.cache.recordCommit(time.Now(), replacedBytes, s.recycler.getTurnoverBytes())
 	return next
 }

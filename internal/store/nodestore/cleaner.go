@@ -30,8 +30,12 @@ type cleaner struct {
 	// isDamageWaiting means that one of those is damaged.
 	isDamageWaiting atomic.Bool
 	cleanedBytes    atomic.Int64
-	// writeLimit is 0 between passes. In a pass, it is the count of written bytes, without the cleaner's, above which commits wait.
-	writeLimit atomic.Int64
+	// sweptCount is the number of stubs that all sweeps have passed.
+	sweptCount atomic.Int64
+	// throttle is nil between passes.
+	throttle atomic.Pointer[throttle]
+	// reportedBytes is the count at which wakeIfDue last woke the cleaner.
+	reportedBytes atomic.Int64
 	// request, unless nil, is the checkpoint for which a purge waits.
 	request atomic.Pointer[checkpointRequest]
 }
@@ -56,17 +60,17 @@ func (c *cleaner) hasMuchWaiting() bool {
 	return c.waitingBytes.Load() > max(c.getMinGarbageBytes(), c.store.segments.GetStatistics().DiskBytes/32)
 }
 
-func (c *cleaner) countOtherWrites() int64 {
-	return c.store.segments.GetStatistics().WrittenBytes - c.cleanedBytes.Load()
+// wakeIfDue wakes the cleaner once records of a sixteenth of the garbage that it always allows have been written or have died. Each
+// wake lists all segments, and most commits and evictions change few records or none.
+func (c *cleaner) wakeIfDue() {
+	byteCount := c.store.segments.GetStatistics().WrittenBytes + c.store.space.garbageBytes.Load()
+	if byteCount-c.reportedBytes.Load() > c.getMinGarbageBytes()/16 {
+		c.reportedBytes.Store(byteCount)
+		c.wake.Send()
+	}
 }
 
-// isBehind reports whether records are written faster than the current pass frees their space.
-func (c *cleaner) isBehind() bool {
-	limit := c.writeLimit.Load()
-	return limit != 0 && c.countOtherWrites() > limit
-}
-
-// run cleans, and merges leaves, whenever records have been written, until ctx ends.
+// run cleans, and merges leaves, whenever records have been written or have died, until ctx ends.
 func (c *cleaner) run(ctx context.Context) {
 	for {
 		var retry <-chan time.Time
@@ -130,7 +134,7 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 	var liveBytes, deadBytes int64
 	for _, candidate := range candidates {
 		liveBytes += candidate.getLiveBytes()
-		deadBytes += candidate.ByteCount - candidate.getLiveBytes()
+		deadBytes += candidate.getDeadBytes()
 	}
 	allowedBytes := max(int64(ratio*float64(liveBytes)), minBytes)
 	// Until that checkpoint, another pass would only add to the files.
@@ -139,13 +143,13 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 	}
 	// The bytes freed for each one copied count by their age, because a young segment still empties by itself.
 	getBenefit := func(state segmentState) float64 {
-		return float64(state.AgeBytes+1) * float64(state.ByteCount-state.getLiveBytes()) / float64(state.getLiveBytes()+1)
+		return float64(state.AgeBytes+1) * float64(state.getDeadBytes()) / float64(state.getLiveBytes()+1)
 	}
 	slices.SortFunc(candidates, func(a, b segmentState) int { return cmp.Compare(getBenefit(b), getBenefit(a)) })
 	// Going further spreads the cost of the sweep.
 	selected := c.takePass(candidates, deadBytes-allowedBytes*7/8)
-	c.writeLimit.Store(c.countOtherWrites() + max(allowedBytes*3/2-deadBytes, allowedBytes/16, 1))
-	defer c.writeLimit.Store(0)
+	c.throttle.Store(c.newThrottle(selected, max(allowedBytes*3/2-deadBytes, 0)))
+	defer c.throttle.Store(nil)
 	defer c.wake.Send()
 	return c.cleanSegments(ctx, selected)
 }
@@ -155,7 +159,7 @@ func (c *cleaner) takePass(candidates []segmentState, deadBytes int64) []segment
 	remainingBytes := c.getPassBytes()
 	for index, candidate := range candidates {
 		remainingBytes -= candidate.getLiveBytes()
-		if deadBytes -= candidate.ByteCount - candidate.getLiveBytes(); deadBytes <= 0 || remainingBytes <= 0 {
+		if deadBytes -= candidate.getDeadBytes(); deadBytes <= 0 || remainingBytes <= 0 {
 			return candidates[:index+1]
 		}
 	}
@@ -188,7 +192,8 @@ func (c *cleaner) runSweep(ctx context.Context, tags uint64, isSelected func(*no
 	var err, damage error
 	for isFinished := tags == 0; !isFinished && err == nil; err = cmp.Or(err, ctx.Err()) {
 		var skipped []skippedLeaf
-		if isFinished, skipped, err = c.runStep(&position, tags, isSelected); err == nil {
+		if isFinished, skipped, err = c.runStep(&position, tags, isSelected); err == nil && len(skipped) > 0 {
+			c.throttle.Store(nil) // Commits must not wait for bad sectors or for peers.
 			err = c.recoverLeaves(ctx, skipped)
 		}
 		if errors.Is(err, engine.ErrUnrepaired) {
@@ -209,14 +214,15 @@ func (c *cleaner) runStep(position *sweep, tags uint64, isSelected func(*node.St
 	}
 	defer pin.Release()
 	var updates []leafUpdate
-	var byteCount int64
+	var byteCount, stubCount int64
 	isFinished = position.advance(latest, tags, func(tree *treeState, stub *node.Stub) bool {
-		if isSelected(stub) {
+		if stubCount++; isSelected(stub) {
 			updates = append(updates, leafUpdate{tree: tree.treeKey, stub: stub, needsRecord: true, isRequired: true})
 			byteCount += int64(stub.GetLocation().GetLength())
 		}
 		return byteCount < maxStepBytes
 	})
+	c.sweptCount.Add(stubCount)
 	err = s.writeRecords(updates, s.coldStream)
 	for _, update := range updates {
 		if update.location == 0 {

@@ -27,8 +27,6 @@ type evictor struct {
 	deltaSweep     sweep
 	// selectedBytes is the size that the steps in progress are about to free.
 	selectedBytes atomic.Int64
-	// reportedBytes is the count of written bytes at which the evictor last woke the cleaner.
-	reportedBytes atomic.Int64
 	// evictionCount is the sum of the arguments of Store.recordEvictions.
 	evictionCount atomic.Int64
 	// isBlocked means that the last step could not write a leaf.
@@ -111,7 +109,7 @@ func (e *evictor) runStep(getExcessBytes func() int64, canWrite bool) (tickCount
 	err = s.writeRecords(updates, s.evictedStream)
 	s.applyUpdates(updates)
 	e.selectedBytes.Add(-selectedBytes)
-	e.wakeCleanerIfDue()
+	s.cleaner.wakeIfDue()
 	return tickCount, err
 }
 
@@ -140,16 +138,6 @@ func (e *evictor) selectLeaves(updates []leafUpdate, latest *Snapshot, getExcess
 		updates = e.appendDeltaMerges(updates, latest, min(stepBytes, maxStepBytes))
 	}
 	return updates, selectedBytes, tickCount
-}
-
-// wakeCleanerIfDue wakes the cleaner once a sixteenth of the garbage that it always allows has been written. Each wake lists
-// all segments, and most steps write little or nothing.
-func (e *evictor) wakeCleanerIfDue() {
-	s := e.store
-	if writtenBytes := s.segments.GetStatistics().WrittenBytes; writtenBytes-e.reportedBytes.Load() > s.cleaner.getMinGarbageBytes()/16 {
-		e.reportedBytes.Store(writtenBytes)
-		s.cleaner.wake.Send()
-	}
 }
 
 // planEviction returns the update for a verdict other than keepLeaf, and about the size that it frees. The caller returns

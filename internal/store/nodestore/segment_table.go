@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
@@ -14,6 +15,9 @@ import (
 // A segment passes through three stages. It is empty once it is sealed and no stub of the latest trees refers to it. It is removed
 // by a checkpoint, of a version from then on, whose partitions do not need it. It is closed when the older snapshots have expired.
 type segmentTable struct {
+	// garbageBytes counts the records that replaced stubs have left dead, outside the segments that the cleaner has selected.
+	garbageBytes atomic.Int64
+
 	mutex sync.Mutex
 	// usages is indexed by segment number.
 	usages []segmentUsage
@@ -42,6 +46,8 @@ type segmentState struct {
 // getLiveBytes bounds the sum, because a location has only an upper bound of its record's length.
 func (s *segmentState) getLiveBytes() int64 { return min(s.leafBytes+s.indexBytes, s.ByteCount) }
 
+func (s *segmentState) getDeadBytes() int64 { return s.ByteCount - s.getLiveBytes() }
+
 // awaitsCheckpoint reports whether nothing but a checkpoint is needed to remove the segment.
 func (s *segmentState) awaitsCheckpoint() bool {
 	return s.leafBytes == 0 && (s.indexBytes == 0 || s.isSelected)
@@ -54,13 +60,17 @@ func (t *segmentTable) getUsageLocked(number uint32) *segmentUsage {
 	return &t.usages[number]
 }
 
-// addLocked counts location, unless it is 0, from this version on. sign is 1 or -1.
-func (t *segmentTable) addLocked(location segment.Location, sign int64, version uint32) {
-	if location != 0 {
-		usage := t.getUsageLocked(location.GetSegment())
-		usage.leafBytes += sign * int64(location.GetLength())
-		usage.version = version
+// addLocked counts location, unless it is 0, from this version on. sign is 1 or -1. It returns the record's length, or 0 in a selected segment.
+func (t *segmentTable) addLocked(location segment.Location, sign int64, version uint32) (unselectedBytes int64) {
+	if location == 0 {
+		return 0
 	}
+	usage, length := t.getUsageLocked(location.GetSegment()), int64(location.GetLength())
+	usage.leafBytes += sign * length
+	if usage.version = version; usage.isSelected {
+		return 0
+	}
+	return length
 }
 
 // moveRecord counts target instead of source.
@@ -80,18 +90,22 @@ func getIndexBytes(stub *node.Stub) int64 {
 func (s *Store) accountStubs(added, removed []*node.Stub, version uint32) {
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	var indexGrowth int64
+	var indexGrowth, garbageBytes int64
 	var deltaGrowth int
 	for _, stub := range added {
-		s.space.addLocked(stub.GetLocation(), 1, version)
+		// A stub with a delta has inherited its record.
+		if length := s.space.addLocked(stub.GetLocation(), 1, version); len(stub.GetDelta()) > 0 {
+			garbageBytes -= length
+		}
 		indexGrowth += getIndexBytes(stub)
 		deltaGrowth += len(stub.GetDelta())
 	}
 	for _, stub := range removed {
-		s.space.addLocked(stub.GetLocation(), -1, version)
+		garbageBytes += s.space.addLocked(stub.GetLocation(), -1, version)
 		indexGrowth -= getIndexBytes(stub)
 		deltaGrowth -= len(stub.GetDelta())
 	}
+	s.space.garbageBytes.Add(max(garbageBytes, 0))
 	s.cache.indexBytes.Add(indexGrowth)
 	s.cache.deltaBytes.Add(int64(deltaGrowth))
 	s.cache.stubCount.Add(int64(len(added) - len(removed)))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 )
 
@@ -13,7 +14,8 @@ const writeBytes = 1 << 20
 // Stream appends records to segments of its own, so that records with similar lifetimes share
 // segments. It is safe for concurrent use, and holds about two writes in memory.
 type Stream struct {
-	set *Set
+	set           *Set
+	appendedBytes atomic.Int64
 	// writeMutex serializes the writes, which therefore extend each file in order.
 	writeMutex sync.Mutex
 
@@ -154,8 +156,12 @@ func (s *Stream) AppendRecord(content []byte, tags uint64, fingerprints []Finger
 	}
 	s.open.data = appendFrame(s.open.data, content)
 	s.open.file.tags.Or(tags)
+	s.appendedBytes.Add(int64(length))
 	return location, nil
 }
+
+// GetAppendedBytes returns the size of all records that s has taken.
+func (s *Stream) GetAppendedBytes() int64 { return s.appendedBytes.Load() }
 
 func (s *Stream) hasRoomLocked(length int) bool {
 	return len(s.open.data)+length <= cap(s.open.data) && s.open.getEnd() < s.set.GetSegmentBytes() && !s.footer.isFull()
