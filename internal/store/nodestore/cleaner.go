@@ -30,6 +30,8 @@ type cleaner struct {
 	// isDamageWaiting means that one of those is damaged.
 	isDamageWaiting atomic.Bool
 	cleanedBytes    atomic.Int64
+	// freeBytes is the free space of the file system when the cleaner last looked for garbage.
+	freeBytes atomic.Int64
 	// sweptCount is the number of stubs that all sweeps have passed.
 	sweptCount atomic.Int64
 	// throttle is nil between passes.
@@ -44,27 +46,33 @@ type cleaner struct {
 // saves disk space and costs writes; see journal/node-cleaner.md.
 const garbageRatio = 0.35
 
+// minGarbageRatio replaces garbageRatio on a full disk. It bounds the bytes that are copied for each one freed, at 20.
+const minGarbageRatio = 0.05
+
 // getMinGarbageBytes returns the dead bytes that a small store keeps, because its segments mostly die by themselves.
 func (c *cleaner) getMinGarbageBytes() int64 { return min(c.store.cache.limitBytes/2, 1<<30) }
 
-// getPassBytes bounds the records that one pass copies, which exist twice until a checkpoint.
+// getPassBytes bounds the records that one pass copies, which exist twice until a checkpoint, and the segments that wait for that.
 func (c *cleaner) getPassBytes() int64 {
-	return max(c.store.segments.GetStatistics().DiskBytes/32, c.getMinGarbageBytes())
+	return c.limitByFreeSpace(max(c.store.segments.GetStatistics().DiskBytes/32, c.getMinGarbageBytes()))
+}
+
+// limitByFreeSpace lowers byteCount to a quarter of the free space, but not below one segment.
+func (c *cleaner) limitByFreeSpace(byteCount int64) int64 {
+	return min(byteCount, max(c.freeBytes.Load()/4, c.store.segments.GetSegmentBytes()))
 }
 
 func (c *cleaner) needsCheckpoint() bool {
 	return c.request.Load() != nil || c.isDamageWaiting.Load() || c.hasMuchWaiting()
 }
 
-func (c *cleaner) hasMuchWaiting() bool {
-	return c.waitingBytes.Load() > max(c.getMinGarbageBytes(), c.store.segments.GetStatistics().DiskBytes/32)
-}
+func (c *cleaner) hasMuchWaiting() bool { return c.waitingBytes.Load() > c.getPassBytes() }
 
 // wakeIfDue wakes the cleaner once records of a sixteenth of the garbage that it always allows have been written or have died. Each
 // wake lists all segments, and most commits and evictions change few records or none.
 func (c *cleaner) wakeIfDue() {
 	byteCount := c.store.segments.GetStatistics().WrittenBytes + c.store.space.garbageBytes.Load()
-	if byteCount-c.reportedBytes.Load() > c.getMinGarbageBytes()/16 {
+	if byteCount-c.reportedBytes.Load() > c.limitByFreeSpace(c.getMinGarbageBytes())/16 {
 		c.reportedBytes.Store(byteCount)
 		c.wake.Send()
 	}
@@ -124,19 +132,44 @@ func (c *cleaner) listCandidates() []segmentState {
 	return candidates
 }
 
-// removeGarbage makes one pass if the dead bytes exceed both ratio of the live ones and minBytes.
+// measureCoarseScales sets the missing coarseScale of those of candidates that need one. The caller holds runLock.
+func (c *cleaner) measureCoarseScales(ctx context.Context, candidates []segmentState) (err error) {
+	for index := 0; index < len(candidates) && err == nil; index++ {
+		state := &candidates[index]
+		if state.coarseBytes == 0 || state.coarseScale != 0 || state.isDamaged {
+			continue
+		}
+		if state.coarseScale, err = c.store.segments.MeasureCoarseScale(state.Number); errors.Is(err, engine.ErrCorrupt) {
+			c.store.repairer.reportDamage(state.Number, err)
+			err = nil
+		}
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			c.store.space.setCoarseScale(state.Number, state.coarseScale)
+		}
+	}
+	return err
+}
+
+// removeGarbage makes one pass if the dead bytes exceed both ratio of the live ones and minBytes, or else both minGarbageRatio
+// of the live ones and the free space.
 func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int64) error {
 	if err := c.runLock.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer c.runLock.Release(1)
+	c.freeBytes.Store(c.store.segments.MeasureFreeBytes())
 	candidates := c.listCandidates()
+	if err := c.measureCoarseScales(ctx, candidates); err != nil {
+		return err
+	}
 	var liveBytes, deadBytes int64
 	for _, candidate := range candidates {
 		liveBytes += candidate.getLiveBytes()
 		deadBytes += candidate.getDeadBytes()
 	}
-	allowedBytes := max(int64(ratio*float64(liveBytes)), minBytes)
+	// Garbage may take half of the space that the live records leave, so the throttle keeps a quarter of that free.
+	roomBytes := max(c.freeBytes.Load()/2+deadBytes/2, int64(minGarbageRatio*float64(liveBytes)))
+	allowedBytes := min(max(int64(ratio*float64(liveBytes)), minBytes), roomBytes)
 	// Until that checkpoint, another pass would only add to the files.
 	if deadBytes <= allowedBytes || c.hasMuchWaiting() {
 		return nil

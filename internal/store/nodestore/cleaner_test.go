@@ -104,3 +104,57 @@ func TestGarbageOfCommitsWakesTheCleaner(t *testing.T) {
 		}
 	})
 }
+
+func TestCleanerMeasuresLongRecords(t *testing.T) {
+	const count, valueBytes = 400, 16<<10 + 100
+	options := engine.Options{FS: vfs.NewMem(), SegmentBytes: 256 << 10}
+	store := reopenStore(t, openRandomValues(t, options, count, valueBytes), options)
+	stopWorkers(store)
+	for _, step := range []struct {
+		remainder   int
+		isOverLimit bool
+	}{{0, false}, {1, true}} {
+		putRandomValues(t, store, count, valueBytes, func(number int) bool { return number%5 == step.remainder })
+		requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, 0))
+		if cleanedBytes := store.GetStatistics().CleanedBytes; cleanedBytes > 0 != step.isOverLimit {
+			t.Errorf("%d bytes were cleaned with %d of 5 records dead, expected a pass only above a ratio of %v", cleanedBytes, step.remainder+1, garbageRatio)
+		}
+	}
+}
+
+// smallFS reports the space that the segments of store leave of totalBytes.
+type smallFS struct {
+	vfs.FS
+	store      atomic.Pointer[Store]
+	totalBytes int64
+}
+
+func (f *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	var usedBytes int64
+	if store := f.store.Load(); store != nil {
+		usedBytes = store.GetStatistics().DiskBytes
+	}
+	return vfs.DiskUsage{TotalBytes: uint64(f.totalBytes), AvailBytes: uint64(max(f.totalBytes-usedBytes, 0))}, nil
+}
+
+// TestCleanerKeepsTheFilesWithinASmallDisk has a disk of 1.25 times the live records, which is less than garbageRatio allows.
+func TestCleanerKeepsTheFilesWithinASmallDisk(t *testing.T) {
+	const count, valueBytes = 2000, 10_000
+	g, fs := newGenerator(1), &smallFS{FS: vfs.NewMem(), totalBytes: count * valueBytes * 5 / 4}
+	store := openRandomValues(t, engine.Options{FS: fs, SegmentBytes: 128 << 10}, count, valueBytes)
+	stopWorkers(store)
+	fs.store.Store(store)
+	for round := range 800 {
+		putRandomValues(t, store, count, valueBytes, func(int) bool { return g.IntN(700) == 0 })
+		store.recycler.recycleExpired(0)
+		store.cleaner.releaseExpired()
+		requireNoError(t, evictLeaves(t.Context(), store, 0))
+		requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, store.cleaner.getMinGarbageBytes()))
+		if store.NeedsCheckpoint() {
+			requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		}
+		if diskBytes := store.GetStatistics().DiskBytes; diskBytes > fs.totalBytes {
+			t.Fatalf("the files have %d bytes after round %d, expected at most the disk's %d", diskBytes, round, fs.totalBytes)
+		}
+	}
+}

@@ -43,6 +43,7 @@ func OpenContext(ctx context.Context, directory string, options engine.Options) 
 	s.recycler.cache = &s.cache
 	s.evictor.initialize(s)
 	s.cleaner = cleaner{store: s, wake: engine.NewSignal(), runLock: semaphore.NewWeighted(1), purgeLock: semaphore.NewWeighted(1)}
+	s.cleaner.freeBytes.Store(segments.MeasureFreeBytes())
 	s.merger.store = s
 	s.repairer.store, s.repairer.wake = s, engine.NewSignal()
 	s.background, s.stopBackground = context.WithCancel(context.Background())

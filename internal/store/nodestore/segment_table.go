@@ -1,6 +1,7 @@
 package nodestore
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +27,9 @@ type segmentTable struct {
 type segmentUsage struct {
 	// leafBytes is the size of the records of the latest trees' stubs, and indexBytes that of the last checkpoint's partitions.
 	leafBytes, indexBytes int64
+	// coarseBytes is the part of leafBytes with coarse locations. coarseScale is segment.Set.MeasureCoarseScale, or 0 until it is measured.
+	coarseBytes int64
+	coarseScale float64
 	// version is that of the last snapshot whose readers may hold a location in the segment, once leafBytes is 0.
 	version uint32
 	// isSelected asks the cleaner to rewrite the segment's leaves, and the next checkpoint its partitions.
@@ -43,8 +47,11 @@ type segmentState struct {
 	segmentUsage
 }
 
-// getLiveBytes bounds the sum, because a location has only an upper bound of its record's length.
-func (s *segmentState) getLiveBytes() int64 { return min(s.leafBytes+s.indexBytes, s.ByteCount) }
+// getLiveBytes corrects and bounds the sum, because a location has only an upper bound of its record's length.
+func (s *segmentState) getLiveBytes() int64 {
+	roundingBytes := int64(float64(s.coarseBytes) * (1 - cmp.Or(s.coarseScale, 1)))
+	return min(s.leafBytes-roundingBytes+s.indexBytes, s.ByteCount)
+}
 
 func (s *segmentState) getDeadBytes() int64 { return s.ByteCount - s.getLiveBytes() }
 
@@ -66,7 +73,9 @@ func (t *segmentTable) addLocked(location segment.Location, sign int64, version 
 		return 0
 	}
 	usage, length := t.getUsageLocked(location.GetSegment()), int64(location.GetLength())
-	usage.leafBytes += sign * length
+	if usage.leafBytes += sign * length; location.IsCoarse() {
+		usage.coarseBytes += sign * length
+	}
 	if usage.version = version; usage.isSelected {
 		return 0
 	}
@@ -129,6 +138,12 @@ func (t *segmentTable) selectSegments(segments []segmentState) {
 	for _, selected := range segments {
 		t.getUsageLocked(selected.Number).isSelected = true
 	}
+}
+
+func (t *segmentTable) setCoarseScale(number uint32, scale float64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getUsageLocked(number).coarseScale = scale
 }
 
 func (t *segmentTable) setNeedsSearch(number uint32, needsSearch bool) {

@@ -30,6 +30,23 @@ func (s *Set) ListRecords(number uint32) ([]Record, error) {
 	return s.collectRecords(number, (*footer).readTable)
 }
 
+// MeasureCoarseScale returns the size of the records with coarse locations in a sealed segment, over the sum of their Location.GetLength.
+// That is 1 if there is none, and after an error. It reads only footers.
+func (s *Set) MeasureCoarseScale(number uint32) (float64, error) {
+	records, err := s.ListRecords(number)
+	var frameBytes, roundedBytes int
+	for _, record := range records {
+		if record.Location.IsCoarse() {
+			frameBytes += record.frameBytes
+			roundedBytes += record.Location.GetLength()
+		}
+	}
+	if roundedBytes == 0 {
+		return 1, err
+	}
+	return float64(frameBytes) / float64(roundedBytes), nil
+}
+
 // FindRecords returns the records of a sealed segment in NodeFormat that were appended with one of fingerprints, in order.
 // After ErrMustRemove or ErrCorrupt, any record of the segment may match.
 func (s *Set) FindRecords(number uint32, fingerprints []Fingerprint) ([]Record, error) {

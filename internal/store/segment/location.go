@@ -45,6 +45,9 @@ func (l Location) GetLength() int {
 	return (code - fineLengthCount) * coarseUnitBytes
 }
 
+// IsCoarse reports whether GetLength can be up to twice the record's length. Any other exceeds it by less than 8 bytes.
+func (l Location) IsCoarse() bool { return l.GetLength() >= fineLengthCount*fineUnitBytes }
+
 // String returns the segment and the offset.
 func (l Location) String() string {
 	return fmt.Sprintf("offset %d of segment %d", l.getOffset(), l.GetSegment())

@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -297,6 +298,15 @@ type Statistics struct{ DiskBytes, WrittenBytes, ReadCount int64 }
 // GetStatistics returns the current statistics.
 func (s *Set) GetStatistics() Statistics {
 	return Statistics{s.diskBytes.Load(), s.writtenBytes.Load(), s.readCount.Load()}
+}
+
+// MeasureFreeBytes returns the space that the file system has left, or math.MaxInt64 if it does not report that.
+func (s *Set) MeasureFreeBytes() int64 {
+	usage, err := s.fs.GetDiskUsage(s.directory)
+	if err != nil || usage.TotalBytes == 0 {
+		return math.MaxInt64
+	}
+	return int64(min(usage.AvailBytes, math.MaxInt64))
 }
 
 // Close waits for the reads and writes in progress, and commits nothing.
