@@ -24,6 +24,8 @@ The first three were rejected by reasoning, not by runs.
 | The first version | 2 | 0 | 2 | 2 | 0 | 0 |
 | After, with at most 1.9 s | 0 | 0 | 0 | 0 | 0 | 0 |
 
+The last row precedes the last fix below. After it, 240 runs with 10 voters, 150 with 16 and 6 with 150 took at most 2.01 s. None of 150 runs of each scenario of `TestTimeLimits` missed its limit.
+
 **What failed on the way.**
 
 - A replica's parent was the link of its own blocks. Routes differ by receiver, so two replicas were each other's parent. It is now the link with the fewest hops.
