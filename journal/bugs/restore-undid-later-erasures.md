@@ -6,12 +6,21 @@
 
 **Cause.** The restore read only the states after its own, and only their tombstones.
 
-**Fix.** It also reads the last state of each earlier history. It starts each deletion of an account that a later state has, and the restored cluster's jobs finish it.
-It takes no deletion from an earlier history, because that account has been in use since, perhaps by another person. It keeps the admins if it would delete all of them, because nobody could then administer the cluster.
+**Fix.** It starts each deletion of an account that a later state of the same history has, and the restored cluster's jobs finish it.
+In another history the name may be another person's. It keeps the admins if it would delete all of them, because nobody could then administer the cluster.
 
-**Cost.** While the archive has an earlier history, a restore takes one more run for that, and one for each of its schema changes. It fails on damage there, unless it gets `--skip-later-takedowns`. Undoing a mistaken deletion of an account now needs that flag.
+**A first fix also applied the takedowns of earlier histories, and was undone.** A state lacks such a takedown only if a restore had `--skip-later-takedowns` or used a file, and the cluster has served the document since.
+An independent test showed three new bugs, of which two lose acknowledged writes:
 
-**Test.** `TestRestoreOfTheNewestStateAppliesATakedownOfAnEarlierHistory`, `TestRestoreRepeatsLaterDeletionsOfAccounts`.
+- `cluster init --backup ARCHIVE`, and each later restore, deleted a post whose mistaken takedown had been undone, with its later edits.
+- A tombstone has only a key, so the newest state lost another document that had that key in the new history.
+- Damage in an earlier history failed the restore of an intact newest state.
+
+Comparing the document's versions would stop the second, but the archive cannot tell a deliberate undoing from an accidental one. So the newest state is restored as the cluster had it, and this part stays with the open bug of a restore from a file.
+
+**Cost.** Undoing a mistaken deletion of an account now needs `--skip-later-takedowns`.
+
+**Test.** `TestRestoreOfTheNewestStateKeepsADocumentWhoseTakedownWasUndone`, `TestRestoreRepeatsLaterDeletionsOfAccounts`.
 
 ## What stays open
 

@@ -86,7 +86,7 @@ func (s *span) selectBlocks(objects []blockObject) {
 	height, prefixLength, end := s.first.height, 0, blockObject{lastHeight: s.first.height}
 	for _, object := range objects {
 		if object.firstHeight > height+1 {
-			isBeforeNext := s.next == nil || object.firstHeight <= s.next.first.height
+			isBeforeNext := s.next == nil || object.firstHeight <= s.next.first.height && !s.canResumeAt(object.firstHeight)
 			if isBeforeNext || len(chain) > 0 && !s.canResumeAt(object.firstHeight) {
 				s.gap = fmt.Errorf("%w: the blocks of the heights %d to %d are missing", ErrDamaged, height+1, object.firstHeight-1)
 			}

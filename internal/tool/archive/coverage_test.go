@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,5 +100,22 @@ func TestPruningKeepsEachStateOfTheRetention(t *testing.T) {
 			t.Errorf("the pruning has deleted %d snapshots, expected %d", result.DeletedCount, expectedCount)
 		}
 		f.requireRestore(archive.Target{Time: minTime}, texts)
+	}
+}
+
+func TestBlocksOfAnotherHistoryAreNoGap(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.addSnapshot(archive.SnapshotOptions{})
+	f.restoreCluster(archive.Target{})
+	f.addSnapshot(archive.SnapshotOptions{})
+	f.putPosts(0, 1, 1)
+	f.addBlocks()
+	requireNoError(t, f.objects.Delete(t.Context(), f.listObjects("snapshots/")[1]))
+	f.addSnapshot(archive.SnapshotOptions{IsFull: true})
+	for _, problem := range f.listProblems() {
+		if strings.Contains(problem, "the blocks of the heights") {
+			t.Errorf("verify reports %q, expected no gap between two histories", problem)
+		}
 	}
 }

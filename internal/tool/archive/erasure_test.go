@@ -29,7 +29,8 @@ func (f *fixture) deleteAccount(owner string) {
 	requireNoError(f.t, err)
 }
 
-func TestRestoreOfTheNewestStateAppliesATakedownOfAnEarlierHistory(t *testing.T) {
+// The document is in use again, so no later restore or copy may delete it.
+func TestRestoreOfTheNewestStateKeepsADocumentWhoseTakedownWasUndone(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.putPosts(0, 2, 1)
@@ -38,8 +39,7 @@ func TestRestoreOfTheNewestStateAppliesATakedownOfAnEarlierHistory(t *testing.T)
 	f.addBlocks()
 	f.restoreCluster(archive.Target{Height: first.Header.Height, SkipsLaterTakedowns: true})
 	f.addSnapshot(archive.SnapshotOptions{})
-	f.requireRestore(archive.Target{SkipsLaterTakedowns: true}, texts)
-	f.requireRestore(archive.Target{}, f.texts)
+	f.requireRestore(archive.Target{}, texts)
 }
 
 func TestSnapshotAfterARestoreHoldsNoBytesOfAnEarlierDeletion(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/state"
@@ -60,23 +59,18 @@ type trialRunner struct {
 	point     *Point
 	directory string
 	takedowns state.TakedownSet
-	// deletedAccounts has only those of states after the point. One that an earlier restore has undone may be in use, even by another person.
+	// deletedAccounts has only those of the point's own history. In another, the name may be another person's.
 	deletedAccounts state.DeletedAccountSet
 	// headerHash is that of the point, once a trial has passed it and reached a certificate.
 	headerHash certificate.Hash
 }
 
-// collectErasures finds the takedowns and deletions that the point may lack: those after it, and those of earlier histories. The last state
-// of a history has them all, except the takedowns of a collection that has been dropped. So this also runs each span before a schema change.
+// collectErasures finds the takedowns and deletions after the point. The last state of a history has them all, except the
+// takedowns of a collection that has been dropped. So this also runs each span before a schema change.
 func (t *trialRunner) collectErasures(ctx context.Context) error {
-	p, historyIndex := t.point, 0
-	if restoreHeight := p.spans[p.spanIndex].restoreHeight; restoreHeight != 0 {
-		historyIndex = slices.IndexFunc(p.spans, func(s *span) bool { return s.restoreHeight == restoreHeight })
-	}
-	for index, s := range p.spans {
+	p := t.point
+	for _, s := range p.spans[p.spanIndex:] {
 		switch {
-		case index >= historyIndex && index < p.spanIndex:
-			continue
 		case s.damage != nil:
 			return s.damage
 		case s.next != nil && s.next.catalogDigest == s.catalogDigest && s.next.restoreHeight == s.restoreHeight:
@@ -118,7 +112,7 @@ func (t *trialRunner) runTrial(ctx context.Context, base *snapshot, blocks []blo
 	if err == nil && collectsTakedowns {
 		err = t.takedowns.AddState(r.store.Latest())
 	}
-	if err == nil && collectsTakedowns && r.metadata.Position.Height > t.point.Height {
+	if err == nil && collectsTakedowns && base.RestoreHeight == t.point.base.RestoreHeight {
 		err = t.deletedAccounts.AddState(r.store.Latest())
 	}
 	return errors.Join(err, r.close(), os.RemoveAll(t.directory))
