@@ -28,14 +28,17 @@ so half of them cannot all report less. The same question serves a running clust
 ## Two choices
 
 **Half of the voters, not voters - quorum + 1.** A receipt needs a quorum's signatures, so the smaller number would do, and with a quorum of all voters it is 1. But that one can have an old disk, which the fault model allows.
-Half of the voters always exceeds the tolerated minority.
+I first argued that half of the voters suffices, because it exceeds the tolerated minority. An independent test refuted that with three voters: the half needs only one old disk, and one voter that is behind, which is no fault.
+So a report also says whether its voter has seen a commit since its start. If one has not, the backup needs one more voter, by the rule that [a commit follows](bugs/old-disk-with-odd-voters.md).
 
 **One later report is ignored, and two are not.** Enough confirmations prove a later report false, or its write unacknowledged, unless the confirming voters have old disks. Two later reports are more likely to be true than false.
 The replica waits 5 s for a later report or a silent voter before it goes on without it.
 
+The first version waited within one pipeline, so 5 of 11 backups of a replica that was behind failed when it chose a state sync. The wait now continues with the next pipeline.
+
 ## Cost
 
-A sole survivor of three or more voters now needs `--allow-loss`, because it cannot know what the others acknowledged. Three tests expected success there. They now require the refusal, and then the same restored data.
+A sole survivor of three or more voters, or a restarted half of them, now needs `--allow-loss`, because it cannot know what the others acknowledged. Five tests expected success there. They now require the refusal, and then the same restored data.
 A paused voter delays a backup by 5 s, where it was 3. Each voter reads its log from its last executed block, and refuses while that is over 4 s behind.
 The command refuses a running replica of an earlier release, which would not ask.
 

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A backup waits backupReplayTimeout for each committed block to execute, and then backupCertificateTimeout
+	// A backup waits backupReplayTimeout for each committed block to execute, or for a state sync, and then backupCertificateTimeout
 	// for the certificate of the last write. That covers an election.
 	backupReplayTimeout      = 2 * maxReplayTime
 	backupCertificateTimeout = 5 * time.Second
@@ -33,14 +33,24 @@ type loggedBlock struct {
 // acquireBackupLease leases the newest certified root for holder. Unless allowsLoss is set, that root has
 // every write that the log holds now or that has been acknowledged, or the error wraps ErrIncompleteBackup.
 func (r *Replica) acquireBackupLease(ctx context.Context, holder *backupHolder, allowsLoss bool) (*leaseTable, *lease, error) {
-	p := r.pipeline.Load()
-	if p == nil {
-		return nil, nil, r.refuseAsUnavailable()
-	}
-	survey := &writeSurvey{ask: r.fetchLastWriteHeight, reports: map[uint32]writeReport{}}
+	survey := &writeSurvey{ask: r.fetchWriteReport, reports: map[uint32]writeReport{}}
 	defer survey.requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	// A replica that is behind may choose a state sync, which replaces its pipeline.
+	for deadline := (time.Time{}); ; {
+		if p := r.pipeline.Load(); p != nil {
+			if leases, held, err := p.acquireBackupLease(ctx, holder, survey, allowsLoss); err == nil || r.pipeline.Load() == p {
+				return leases, held, err
+			}
+		}
+		if deadline = cmp.Or(deadline, time.Now().Add(backupReplayTimeout)); time.Now().After(deadline) || !sleep(ctx, checkpointPollInterval) {
+			return nil, nil, r.refuseAsUnavailable()
+		}
+	}
+}
+
+func (p *pipeline) acquireBackupLease(ctx context.Context, holder *backupHolder, survey *writeSurvey, allowsLoss bool) (*leaseTable, *lease, error) {
 	highest := p.certificates.getHighestHeader()
 	blocks, err := p.waitForLoggedWrites(ctx, &highest, survey)
 	if err != nil {

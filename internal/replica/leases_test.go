@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,6 +60,17 @@ func TestFailedSyncsAndFinishedBackupsLeaveNoLeases(t *testing.T) {
 	if count := p.checkpointer.leases.getCount(); count != 2 || p.checkpointer.leases.renewAtHeight(peerHolder(2), 1) == nil {
 		t.Errorf("the replica holds %d leases, expected that of height 1 and the last one of the other peer", count)
 	}
+}
+
+func TestBackupWaitsForThePipelineAfterAStateSync(t *testing.T) {
+	p, publishRoot := newLeasingPipeline(t)
+	publishRoot(1)
+	p.latest.Store(p.publisher.certified)
+	p.replica.pipeline.Store(nil)
+	time.AfterFunc(100*time.Millisecond, func() { p.replica.pipeline.Store(p) })
+	writeBackup, err := p.replica.PrepareBackup(t.Context(), false)
+	requireNoError(t, err)
+	requireNoError(t, writeBackup(io.Discard))
 }
 
 func TestFinishedExportsLeaveRoomForTheNext(t *testing.T) {

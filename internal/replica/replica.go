@@ -208,7 +208,7 @@ func (r *Replica) newNetwork(roster *membership.Roster, listener net.Listener) (
 			relay.ChannelCertifier:  r.serveTransition,
 			relay.ChannelMembership: r.rosterFollower.serveProof,
 			relay.ChannelRepair:     r.serveSubtree,
-			relay.ChannelSurvey:     r.serveLastWriteHeight,
+			relay.ChannelSurvey:     r.serveWriteReport,
 		},
 	})
 }

@@ -32,10 +32,11 @@ var errNoAnswer = errors.New("it has not answered")
 // quorum, leader or clock. Each voter reports the last height at which its log has a write or a change of the voters.
 //
 // A majority of the voters that sign the blocks after the state has stored the first later write, or the change that ends
-// their epoch. So if half of them report nothing above the state, no later write was acknowledged.
+// their epoch. So if half of them report nothing above the state, no later write was acknowledged. That half may share only one voter
+// with the majority. So if it includes a restarted voter, whose disk may be an old copy, it needs one more, as a commit does.
 type writeSurvey struct {
 	// ask returns the report of one voter.
-	ask      func(ctx context.Context, voter uint32) (uint64, error)
+	ask      func(ctx context.Context, voter uint32) writeReport
 	requests sync.WaitGroup
 	mutex    sync.Mutex
 	// reports has each voter that has been asked. A height is final.
@@ -45,7 +46,9 @@ type writeSurvey struct {
 // writeReport has a height unless it has an error.
 type writeReport struct {
 	height uint64
-	err    error
+	// isUnconfirmed means that the voter has stored no commit since its start.
+	isUnconfirmed bool
+	err           error
 }
 
 // surveyResult compares the reports with one state.
@@ -65,6 +68,7 @@ func (s *writeSurvey) check(ctx context.Context, signers *certificate.SignerSet,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var heights []uint64
+	var unconfirmedCount int
 	laterVoters, silentVoters, isFinal := map[uint32]string{}, map[uint32]string{}, true
 	for _, signer := range signers.Signers() {
 		report, isAsked := s.reports[signer.Replica]
@@ -77,11 +81,16 @@ func (s *writeSurvey) check(ctx context.Context, signers *certificate.SignerSet,
 			silentVoters[signer.Replica], isFinal = fmt.Sprint("cannot tell: ", report.err), isFinal && !errors.Is(report.err, errNoAnswer)
 		} else if heights = append(heights, report.height); report.height > height {
 			laterVoters[signer.Replica], isFinal = fmt.Sprint("may have a write at height ", report.height), false
+		} else if report.isUnconfirmed {
+			unconfirmedCount++
 		}
 	}
 	result, requiredCount := surveyResult{isFinal: isFinal}, (signers.Len()+1)/2
 	if slices.Sort(heights); len(heights) >= requiredCount {
 		result.requiredHeight = heights[requiredCount-1]
+	}
+	if unconfirmedCount > 0 {
+		requiredCount = min(requiredCount+1, signers.Len())
 	}
 	if confirmedCount := len(heights) - len(laterVoters); confirmedCount < requiredCount || len(laterVoters) > 1 {
 		result.err = fmt.Errorf("%w: the replica can supply height %d, and %d of the %d voters confirm that they have no later write, expected at least %d, and at most one that has; %s",
@@ -102,53 +111,53 @@ func describeVoters(groups ...map[uint32]string) string {
 
 func (s *writeSurvey) askUntilAnswered(ctx context.Context, voter uint32) {
 	for {
-		height, err := s.ask(ctx, voter)
+		report := s.ask(ctx, voter)
 		s.mutex.Lock()
-		s.reports[voter] = writeReport{height, err}
+		s.reports[voter] = report
 		s.mutex.Unlock()
-		if err == nil || !sleep(ctx, surveyInterval) {
+		if report.err == nil || !sleep(ctx, surveyInterval) {
 			return
 		}
 	}
 }
 
-// fetchLastWriteHeight is writeSurvey.ask.
-func (r *Replica) fetchLastWriteHeight(ctx context.Context, voter uint32) (uint64, error) {
+// fetchWriteReport is writeSurvey.ask.
+func (r *Replica) fetchWriteReport(ctx context.Context, voter uint32) writeReport {
 	if voter == r.config.Index {
-		return r.findLastWriteHeight()
+		return r.buildWriteReport()
 	}
 	response, err := r.network.Call(ctx, voter, relay.ChannelSurvey, nil)
-	if err != nil {
-		return 0, err
-	}
 	reader := codec.NewReader(response)
-	return reader.ReadUvarint(), reader.Finish()
+	return writeReport{reader.ReadUvarint(), reader.ReadCount("unconfirmed flag", 1) == 1, cmp.Or(err, reader.Finish())}
 }
 
-func (r *Replica) serveLastWriteHeight(context.Context, uint32, []byte) ([]byte, error) {
-	height, err := r.findLastWriteHeight()
-	return binary.AppendUvarint(nil, height), err
+func (r *Replica) serveWriteReport(context.Context, uint32, []byte) ([]byte, error) {
+	report, unconfirmedFlag := r.buildWriteReport(), byte(0)
+	if report.isUnconfirmed {
+		unconfirmedFlag = 1
+	}
+	return append(binary.AppendUvarint(nil, report.height), unconfirmedFlag), report.err
 }
 
-// findLastWriteHeight returns at least the height of the last block, committed or not, with a write or a change of the members.
-func (r *Replica) findLastWriteHeight() (uint64, error) {
+// buildWriteReport returns at least the height of the last block, committed or not, with a write or a change of the members.
+func (r *Replica) buildWriteReport() writeReport {
 	p := r.pipeline.Load()
 	if p == nil {
-		return 0, fmt.Errorf("its state is %s", r.condition.Load().state)
+		return writeReport{err: fmt.Errorf("its state is %s", r.condition.Load().state)}
 	}
 	root, committed := cmp.Or(p.latest.Load(), p.checkpointer.getNewestCertified()), p.node.GetStatus()
 	if committed.Phase == consensus.PhaseJoining {
-		return 0, errors.New("it has lost its log")
+		return writeReport{err: errors.New("it has lost its log")}
 	}
 	// The log after root is read whole.
 	if root == nil || time.UnixMicro(committed.Timestamp).Sub(root.Header.Time()) > api.MaxReadyRootAge {
-		return 0, fmt.Errorf("it has executed height %d of %d", p.getExecutedHeight(), committed.Height)
+		return writeReport{err: fmt.Errorf("it has executed height %d of %d", p.getExecutedHeight(), committed.Height)}
 	}
-	lastHeight := p.lastWriteHeight.Load()
-	err := p.node.VisitLogTail(root.position, func(height uint64, payload []byte, hasChange bool) {
+	report := writeReport{height: p.lastWriteHeight.Load(), isUnconfirmed: !committed.IsConfirmed}
+	report.err = p.node.VisitLogTail(root.position, func(height uint64, payload []byte, hasChange bool) {
 		if hasChange || countWrites(payload) > 0 {
-			lastHeight = max(lastHeight, height)
+			report.height = max(report.height, height)
 		}
 	})
-	return lastHeight, err
+	return report
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 
@@ -12,13 +13,13 @@ import (
 )
 
 // runSurvey returns the result for a state at height 10. A voter without an element in heights does not answer.
-func runSurvey(t *testing.T, signers *certificate.SignerSet, heights map[uint32]uint64) (result surveyResult) {
+func runSurvey(t *testing.T, signers *certificate.SignerSet, heights map[uint32]uint64, restartedVoters ...uint32) (result surveyResult) {
 	synctest.Test(t, func(t *testing.T) {
-		survey := &writeSurvey{reports: map[uint32]writeReport{}, ask: func(_ context.Context, voter uint32) (uint64, error) {
+		survey := &writeSurvey{reports: map[uint32]writeReport{}, ask: func(_ context.Context, voter uint32) writeReport {
 			if height, isReachable := heights[voter]; isReachable {
-				return height, nil
+				return writeReport{height: height, isUnconfirmed: slices.Contains(restartedVoters, voter)}
 			}
-			return 0, errors.New("connection refused")
+			return writeReport{err: errors.New("connection refused")}
 		}}
 		defer survey.requests.Wait()
 		ctx, cancel := context.WithCancel(t.Context())
@@ -46,7 +47,12 @@ func TestSurveyEstablishesOnlyAStateWithEveryAcknowledgedWrite(t *testing.T) {
 					}
 				}
 			}
-			if result := runSurvey(t, signers, heights); !errors.Is(result.err, ErrIncompleteBackup) {
+			// One voter may restart from an old disk, unless it is the only one.
+			var restartedVoters []uint32
+			if voter := uint32(random.IntN(2 * voterCount)); heights[voter] > 0 && voterCount > 1 {
+				heights[voter], restartedVoters = 5, []uint32{voter}
+			}
+			if result := runSurvey(t, signers, heights, restartedVoters...); !errors.Is(result.err, ErrIncompleteBackup) {
 				t.Fatalf("of %d voters, the reports %v give the error %v, expected ErrIncompleteBackup", voterCount, heights, result.err)
 			}
 		}

@@ -54,14 +54,30 @@ func TestBackupDoesNotUseADisconnectedReplica(t *testing.T) {
 	}
 	requireCommandError(t, "--allow-loss", "backup", "--dir", stale.Directory, stalePath+"-again")
 
-	// Half of the voters suffice, once they reach each other.
+	// Either of two restarted voters may have an old disk.
 	requireNoError(t, errors.Join(stale.Stop(), connected.Save(stale.Directory), stale.Start()))
-	backupPath := f.takeBackup()
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	requireCommandError(t, "2 of the 4 voters confirm that they have no later write, expected at least 3", "backup", "--dir", f.Replicas[1].Directory, backupPath)
+	mustRunCommand(t, "backup", "--allow-loss", "--dir", f.Directory, backupPath)
 	f.Kill()
 	f.removeData(0, 1, 2, 3)
 	mustRunCommand(t, "restore", "--dir", f.Directory, backupPath)
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0)
+}
+
+func TestHalfOfTheVotersConfirmABackupIfTheyHaveNotRestarted(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.mustWriteProfiles(10)
+	f.waitUntilWritesAreCommitted(0)
+	f.waitUntilWritesAreCommitted(1)
+	f.Replicas[2].Kill()
+	f.Replicas[3].Kill()
+	header, err := cluster.Backup(t.Context(), cluster.BackupOptions{Directory: f.Directory, Path: filepath.Join(t.TempDir(), "backup")})
+	if err != nil || header.Height < f.session.Height() {
+		t.Errorf("the backup has height %d and the error %v, expected at least %d", header.Height, err, f.session.Height())
+	}
 }
 
 func TestBackupOfAStaleReplicaThatReachesNoMemberIsRefused(t *testing.T) {

@@ -76,9 +76,10 @@ func TestBackupNeedsNoQuorumClockOrAdminKey(t *testing.T) {
 	requireNoError(t, errors.Join(f.Stop(), os.Remove(f.AdminKeyPath()), survivor.SetFaults(config.Faults{ClockOffset: -24 * time.Hour}), survivor.Start()))
 	path := filepath.Join(t.TempDir(), "backup")
 	clustertest.WaitUntil(t, "the backup succeeds", func() error {
-		_, err := runCommand(t, "backup", "--dir", survivor.Directory, path)
+		_, err := runCommand(t, "backup", "--allow-loss", "--dir", survivor.Directory, path)
 		return err
 	})
+	requireCommandError(t, "1 of the 2 voters confirm", "backup", "--dir", survivor.Directory, path+"2")
 	requireNoError(t, os.Remove(filepath.Join(survivor.Directory, membership.KeyFileName)))
 	requireCommandError(t, "needs the replica's key", "backup", "--dir", survivor.Directory, path+"2")
 }

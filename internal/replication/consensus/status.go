@@ -30,6 +30,8 @@ type Status struct {
 	// LostVoterWarning is not empty while CoreConfig.LostVoters names a member.
 	LostVoterWarning string
 	Voter            bool
+	// IsConfirmed means that the log cannot be an old copy, because it has a commit from after this process started.
+	IsConfirmed bool
 	// IsSoleVoter and ChangeCount describe the membership at CommitIndex.
 	IsSoleVoter bool
 	ChangeCount uint64
@@ -60,7 +62,7 @@ func (c *Core) GetStatus() Status {
 		Phase: PhaseActive, Voter: member.Role == RoleVoter, Term: c.disk.state.Term, Incarnation: c.disk.state.Incarnation,
 		CommitIndex: c.position.Index, Height: c.position.Height, Timestamp: c.position.Timestamp, ReplicaCount: c.replicaCount,
 		ClockFault: c.getClockFault(), LostVoterWarning: c.getLostVoterWarning(), IsSoleVoter: c.isSoleVoter(), ChangeCount: c.position.Membership.ChangeCount,
-		BlockInterval: c.getBlockInterval(), HearsLeader: c.position.Index == 0 && c.now.Monotonic < c.recovery.heartbeatExpiry,
+		IsConfirmed: c.recovery.isConfirmed, BlockInterval: c.getBlockInterval(), HearsLeader: c.position.Index == 0 && c.now.Monotonic < c.recovery.heartbeatExpiry,
 	}
 	switch {
 	case member.Role == RoleNone && member.Incarnation > 0:
