@@ -10,12 +10,16 @@ import (
 // plainPageSize is the number of documents in a page without a limit or a window. Each unit of a window has twice as many.
 const plainPageSize = 1024
 
-// changePageSizer chooses the size of a follower's next page. It is as large as the link carries well within the budget,
-// so that the rate depends on the bandwidth and not on the round trip, and any link that carries one change advances.
+// changePageSizer chooses the size of a follower's next page. It is as large as the link carries in time, so that the rate
+// depends on the bandwidth and not on the round trip, and any link that carries one change advances.
+//
+// A page may be slow because of the round trip alone. So the size stays at or above plainPageSize until a page has failed. The
+// page of size 1 that follows measures the round trip, and the transfers after it keep well within the freshness bound.
 type changePageSizer struct {
 	// size is a number of documents, and a power of 2.
-	size int
-	// latency is the part of a page's duration that no smaller page would save. It is 0 until a page of size 1 has measured it.
+	size      int
+	hasFailed bool
+	// latency is the part of a page's duration that no smaller page would save. It is 0 unless hasFailed.
 	latency time.Duration
 }
 
@@ -29,27 +33,31 @@ func (p *changePageSizer) getLimit(queryLimit int) int {
 	return min(cmp.Or(queryLimit, p.size), p.size)
 }
 
-// addPage takes the window that the replicas have accepted. A page that takes half of budget may arrive too late or too old.
-func (p *changePageSizer) addPage(window int, hasMore bool, duration, budget time.Duration) {
+// addPage takes the window that the replicas have accepted.
+func (p *changePageSizer) addPage(window int, hasMore bool, duration, timeout, maxAge time.Duration) {
 	if window < p.getWindow() {
 		p.size = plainPageSize
 	}
 	if p.latency = min(p.latency, duration); p.size == 1 {
 		p.latency = duration
 	}
+	budget, minSize := timeout, plainPageSize
+	if p.hasFailed {
+		budget, minSize = min(timeout, maxAge), 1
+	}
 	switch transferTime := duration - p.latency; {
 	case transferTime > budget/4:
-		p.size /= 2
+		p.size = max(p.size/2, minSize)
 	case hasMore && transferTime < budget/8:
 		p.size = min(2*p.size, 2*plainPageSize*changes.MaxWindow)
 	}
 }
 
 // addFailure reports whether to request the page again, because its size may be the cause.
-func (p *changePageSizer) addFailure(duration, budget time.Duration) bool {
-	if p.size == 1 || duration <= budget/4 {
+func (p *changePageSizer) addFailure(duration, timeout time.Duration) bool {
+	if p.size == 1 || duration <= timeout/4 {
 		return false
 	}
-	p.size = 1
+	p.size, p.hasFailed = 1, true
 	return true
 }

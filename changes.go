@@ -229,15 +229,15 @@ func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq
 			start, window := time.Now(), sizer.getWindow()
 			next.Limit = sizer.getLimit(query.Limit)
 			page, err := s.readChanges(ctx, next, &window)
-			duration, budget := time.Since(start), min(s.client.options.Timeout, time.Duration(s.maxAge.Load()))
-			if err != nil && sizer.addFailure(duration, budget) {
+			duration, timeout := time.Since(start), s.client.options.Timeout
+			if err != nil && sizer.addFailure(duration, timeout) {
 				continue
 			}
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			sizer.addPage(window, page.HasMore, duration, budget)
+			sizer.addPage(window, page.HasMore, duration, timeout, time.Duration(s.maxAge.Load()))
 			height, hasMore, hasChanges := page.Height, page.HasMore, len(page.Changes) > 0
 			if next.After = page.Position; !yield(page, nil) {
 				return

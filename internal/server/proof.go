@@ -253,8 +253,10 @@ func (e *exchange) proveQuery(destination []byte, proven *read, root *replica.Ro
 	case plan != nil:
 		err = e.executor.Prove(plan, proven.Arguments, proven.Cursor, &e.prover)
 	case proven.changes != nil:
-		if err = e.checkCollectionNames(root, proven.changes.Collections); err == nil {
-			_, err = changes.Read(&e.prover, root.Schema, root.Header.Height, proven.changes)
+		// A position from before a restore may name a collection that the restore has undone, and gets its own error.
+		var page changes.Page
+		if page, err = changes.Read(&e.prover, root.Schema, root.Header.Height, proven.changes); err == nil && !page.IsPruned {
+			err = e.checkCollectionNames(root, proven.changes.Collections)
 		}
 	case proven.positionsAccount != "":
 		_, err = write.ReadPositions(&e.prover, proven.positionsAccount)

@@ -16,8 +16,10 @@
 | An operation that sets a zero unless the field is absent | Exact, but a new wire format, and no way to store the first zero |
 | **The update is refused** | Chosen |
 
+The first fix broke `IfUnchanged` for the rows in which 39b53940 has stored the year 1, as an independent test showed. `DecodeRow` now gives that value a location of its own, so it is written back as it was read.
+
 `Put` still stores the zero. It states a whole document, and is no way to write a struct back, because it removes the fields that the struct lacks.
 
 **Cost.** An app that updates an optional field to zero through a plain struct field must declare a pointer or `omitzero`.
 
-**Test.** `TestZeroOfAnOptionalFieldNeverBecomesAValueInAnUpdate`.
+**Test.** `TestZeroOfAnOptionalFieldNeverBecomesAValueInAnUpdate` and `TestStructWritesBackAnAbsentTimeAndAStoredZeroTime`.

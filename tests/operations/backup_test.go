@@ -45,7 +45,7 @@ func TestRestoreKeepsInstalledClientsWorking(t *testing.T) {
 		f.acknowledged = slices.Clone(backedUp)
 		f.requireAcknowledged(0, 3)
 		// A reader of the change stream may have seen the lost writes.
-		_, err := f.session.ReadChanges(t.Context(), proofjoin.ChangeQuery{After: position})
+		_, err := f.session.ReadChanges(t.Context(), proofjoin.ChangeQuery{After: position, Collections: []string{"added_later"}})
 		if pruned, isPruned := errors.AsType[*proofjoin.PrunedError](err); !isPruned || !errors.Is(err, proofjoin.ErrNotRetained) || !pruned.IsBeforeRestore {
 			t.Fatalf("error is %#v, expected a PrunedError of a position before the restore", err)
 		}

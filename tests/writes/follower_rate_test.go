@@ -45,7 +45,7 @@ func TestFollowerThatIsBehindDoublesItsPages(t *testing.T) {
 		f.mustWrite(f.admin, batch...)
 	}
 	// With this timeout, no page counts as slow.
-	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: time.Hour, MaxAge: time.Hour})
+	client, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: time.Hour})
 	var lengths []int
 	seen := map[any]bool{}
 	for page, err := range client.NewSession().FollowChanges(t.Context(), proofjoin.ChangeQuery{Collections: []string{"notes"}}) {

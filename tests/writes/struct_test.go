@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/proofjointest"
 )
 
@@ -128,4 +129,24 @@ func requireDecodeError[T any](t *testing.T, row proofjoin.Row, expected string)
 	t.Helper()
 	_, err := proofjoin.DecodeRow[T](row)
 	requireErrorText(t, err, expected)
+}
+
+func TestStructWritesBackAnAbsentTimeAndAStoredZeroTime(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, SchemaJSON: []byte(`{"version": 1, "collections": [{"name": "notes", "primary_key": ["id"],
+		"fields": [{"name": "id", "type": "int"}, {"name": "due_at", "type": "timestamp", "optional": true}]}]}`)})
+	f.mustWrite(f.admin, proofjoin.Put("notes", proofjoin.Fields{"id": 1}), proofjoin.Put("notes", proofjoin.Fields{"id": 2, "due_at": time.Time{}}))
+	result, err := f.session.Query(t.Context(), proofjoin.From("notes").Build())
+	requireNoError(t, err)
+	notes, err := proofjoin.DecodeRows[struct {
+		ID    int
+		DueAt time.Time
+	}](result.Page())
+	if requireNoError(t, err); len(notes) != 2 || !notes[0].DueAt.IsZero() || !notes[1].DueAt.IsZero() {
+		t.Fatalf("the notes are %v, expected two with the zero time", notes)
+	}
+	for index, note := range notes {
+		f.mustWrite(f.admin, proofjoin.Update("notes", note).IfUnchanged(note))
+		f.mustWrite(f.admin, proofjoin.Check("notes", note).IfUnchanged(result.Page().At(index).Fields()))
+	}
 }

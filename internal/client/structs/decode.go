@@ -94,6 +94,8 @@ func decodeField(destination reflect.Value, m *member, row query.Row) error {
 	}
 	switch {
 	case value == nil:
+	case field.Type == schema.Timestamp && field.Optional && time.UnixMicro(value.Int()).IsZero():
+		destination.Set(reflect.ValueOf(time.Time{}.In(storedZeroLocation)))
 	case destination.Type() == reflect.TypeFor[json.RawMessage](), field.Type == schema.Timestamp:
 		destination.Set(reflect.ValueOf(field.Type.Decode(value)))
 	case field.Type == schema.JSON:

@@ -183,9 +183,16 @@ func GetFields(collection *schema.Collection, document any, isUpdate bool) (map[
 	return fields, nil
 }
 
-// isZero also holds for the zero time in any location.
+// storedZeroLocation tells a zero time that DecodeRow has read from an absent one. The SDK of 39b53940 stores it for an unset field.
+var storedZeroLocation = time.FixedZone("UTC", 0)
+
+// isZero also holds for the zero time in any location but storedZeroLocation.
 func isZero(value reflect.Value) bool {
-	return value.IsZero() || value.Type() == reflect.TypeFor[time.Time]() && value.Interface().(time.Time).IsZero()
+	if value.Type() != reflect.TypeFor[time.Time]() {
+		return value.IsZero()
+	}
+	instant := value.Interface().(time.Time)
+	return instant.IsZero() && instant.Location() != storedZeroLocation
 }
 
 // isZeroAbsent reports whether Go programs use the zero of goType only for "no value".

@@ -1096,8 +1096,8 @@ test("a client that uses cluster.json learns of a new replica, and one with its 
 
 test("a follower that is behind doubles its pages", async () => {
   const writer = await createUser("prolific");
-  // With these limits, no page counts as slow.
-  const session = openClient({ timeoutMs: 3_600_000, maxAgeMs: 3_600_000 }).createSession();
+  // With this timeout, no page counts as slow.
+  const session = openClient({ timeoutMs: 3_600_000 }).createSession();
   const { height } = await session.write(writer, [putProfile("prolific", "", "")]);
   for (let start = 0; start < 4500; start += 500)
     await session.write(

@@ -3,11 +3,15 @@ export const PLAIN_PAGE_SIZE = 1024;
 const MAX_WINDOW = 8;
 
 /**
- * Chooses the size of a follower's next page. It is as large as the link carries well within the budget, so that the rate depends on
- * the bandwidth and not on the round trip, and any link that carries one change advances.
+ * Chooses the size of a follower's next page. It is as large as the link carries in time, so that the rate depends on the bandwidth
+ * and not on the round trip, and any link that carries one change advances.
+ *
+ * A page may be slow because of the round trip alone. So the size stays at or above `PLAIN_PAGE_SIZE` until a page has failed. The
+ * page of size 1 that follows measures the round trip, and the transfers after it keep well within the freshness bound.
  */
 export class ChangePageSizer {
-  /** The part of a page's duration that no smaller page would save. It is 0 until a page of size 1 has measured it. */
+  private hasFailed = false;
+  /** The part of a page's duration that no smaller page would save. It is 0 unless `hasFailed`. */
   private latencyMs = 0;
 
   /** `size` is a number of documents, and a power of 2. */
@@ -27,18 +31,18 @@ export class ChangePageSizer {
     this.size = PLAIN_PAGE_SIZE;
   }
 
-  /** A page that takes half of `budgetMs` may arrive too late or too old. */
-  addPage(hasMore: boolean, durationMs: number, budgetMs: number): void {
+  addPage(hasMore: boolean, durationMs: number, timeoutMs: number, maxAgeMs: number): void {
+    const [budgetMs, minSize] = this.hasFailed ? [Math.min(timeoutMs, maxAgeMs), 1] : [timeoutMs, PLAIN_PAGE_SIZE];
     this.latencyMs = this.size === 1 ? durationMs : Math.min(this.latencyMs, durationMs);
     const transferMs = durationMs - this.latencyMs;
-    if (transferMs > budgetMs / 4) this.size /= 2;
+    if (transferMs > budgetMs / 4) this.size = Math.max(this.size / 2, minSize);
     else if (hasMore && transferMs < budgetMs / 8) this.size = Math.min(2 * this.size, 2 * PLAIN_PAGE_SIZE * MAX_WINDOW);
   }
 
   /** Returns whether to request a failed page again, because its size may be the cause. */
-  addFailure(durationMs: number, budgetMs: number): boolean {
-    if (this.size === 1 || durationMs <= budgetMs / 4) return false;
-    this.size = 1;
+  addFailure(durationMs: number, timeoutMs: number): boolean {
+    if (this.size === 1 || durationMs <= timeoutMs / 4) return false;
+    [this.size, this.hasFailed] = [1, true];
     return true;
   }
 }

@@ -238,17 +238,17 @@ export class Session implements Querier {
     const sizer = new ChangePageSizer(2 * PLAIN_PAGE_SIZE);
     const { timeoutMs } = this.services.connection.limits;
     for (let { after } = query; ;) {
-      const [startTime, budgetMs] = [performance.now(), Math.min(timeoutMs, this.maxAgeMs)];
+      const startTime = performance.now();
       let page: ChangePage | undefined;
       try {
         page = await ignoreAbort(this.readWindowOfChanges({ ...query, after }, options, sizer), options);
       } catch (error) {
-        if (sizer.addFailure(performance.now() - startTime, budgetMs)) continue;
+        if (sizer.addFailure(performance.now() - startTime, timeoutMs)) continue;
         throw error;
       }
       if (!page) return;
       const { height, hasMore } = page;
-      sizer.addPage(hasMore, performance.now() - startTime, budgetMs);
+      sizer.addPage(hasMore, performance.now() - startTime, timeoutMs, this.maxAgeMs);
       const hasChanged = page.changes.length > 0;
       after = page.position;
       yield page;
