@@ -38,8 +38,8 @@ No peer ever has that version. The test with random layouts found it, and such a
 ## The index
 
 While a replica runs, the index is in memory, so its damage needs no peer. At a start, a damaged partition takes the locations and deltas of up to 1,024 leaves with it.
-It is fetched like one large leaf, which works on a quiet cluster and rarely under writes, because one changed entry changes its hash. A second copy of the index log would close that gap for every write's share of the index, and was not built.
-So **damaged partitions on all replicas, found at a restart of all under writes, still need a restore**. The scrubber shortens the time in which that can build up.
+It was first fetched like one large leaf, which works on a quiet cluster and rarely under writes, because one changed entry changes its hash. So damaged partitions on all replicas needed a restore.
+The index now has [parity](index-parity.md), and the fetch is the fallback.
 
 The manifest is small and no peer has it, so its file holds two copies.
 
