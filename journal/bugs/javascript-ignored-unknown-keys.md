@@ -8,8 +8,9 @@ In the same way a misspelled `recoveryKey` removed the recovery key, `suspended:
 **Cause.** Only the compiler checked these objects.
 
 **Fix.** One table has the keys and types of each kind of operation. The client's options and a change query refuse unknown keys too. A key whose value is `undefined` counts as absent.
-The options of one call stay unchecked, because apps pass objects of frameworks that have a `signal` and more.
+A second independent test found that an inherited `if` was checked and then not copied, and that `putPost` removed the quote if its key was misspelled. Feed queries are now checked too, and so are drafts, except a post that was read.
+The options of one call stay unchecked, because apps pass objects of frameworks that have a `signal` and more. So does a moderation record, which a feed returns with any fields that the schema has added.
 
 **Cost.** An app that passes further keys gets `invalid_request`.
 
-**Test.** The two last tests of `rows.test.ts`.
+**Test.** The three last tests of `rows.test.ts`.

@@ -1,4 +1,5 @@
 // A typed client for the bundled schema: profiles, posts, likes and moderation records.
+import { checkKeys } from "./arguments.js";
 import { bytesToBinary, encodeBase64Url, encodeUtf8 } from "./bytes.js";
 import { rejectRequest } from "./errors.js";
 import {
@@ -134,6 +135,7 @@ async function* generateFeeds(session: Session, feedQuery: FeedQuery, options: C
 }
 
 function buildFeedQuery(feedQuery: FeedQuery): Query<FeedRow[]> {
+  checkKeys(feedQuery, ["topic", "author", "liked", "viewer", "limit", "cursor", "bypassJoinIndex"], "the feed query");
   const { topic, author, liked, viewer = "", limit = 0, cursor, bypassJoinIndex } = feedQuery;
   if ([topic, author, liked].filter(Boolean).length !== 1 || (liked && !viewer)) {
     rejectRequest("a feed needs exactly one of a topic, an author, and liked with a viewer");
@@ -176,7 +178,10 @@ export function putProfile(owner: string, name: string, bio: string): Operation 
 }
 
 /** Creates or replaces a post. The cluster sets its creation time. */
-export function putPost({ id, owner, topic, text, quote }: Draft): Operation {
+export function putPost(draft: Draft): Operation {
+  // A post that was read is a draft too, and can have any joins and added fields.
+  if (!("created_at" in draft)) checkKeys(draft, ["id", "owner", "topic", "text", "quote"], "the draft");
+  const { id, owner, topic, text, quote } = draft;
   return { kind: "upsert", collection: "posts", fields: { id, owner, topic, text, quote: quote ?? null } };
 }
 

@@ -21,6 +21,7 @@ import {
   type QueryNode,
   type Row,
 } from "../src/index.js";
+import { putPost } from "../src/social.js";
 import { EXECUTABLE, startProofjoin } from "./processes.js";
 import { createRandom, generateJsonText, pickElement, type Random } from "./random.js";
 
@@ -392,4 +393,13 @@ test("an unknown, missing or mistyped key of an operation is an error, and nothi
 test("an unknown key of the options or of a change query is an error", async () => {
   assert.throws(() => new Client(clusterJson, { maxAge: 100 } as object), { code: "invalid_request", message: /unknown key "maxAge"/ });
   await assert.rejects(session.readChanges({ position: "1" } as object), { code: "invalid_request", message: /unknown key "position"/ });
+});
+
+test("an inherited condition holds, and a draft with an unknown key is an error", async () => {
+  const profile: Operation = { kind: "put", collection: "profiles", fields: { id: "inherits", owner: "inherits", name: "n", bio: "" } };
+  await session.write(admin, [profile]);
+  const conditional = Object.assign(Object.create({ if: "absent" }) as object, profile);
+  await assert.rejects(session.write(admin, [conditional]), { reason: "condition_failed" });
+  const draft = { id: "p", owner: "inherits", topic: "t", text: "", quoted: "q" };
+  assert.throws(() => putPost(draft), { code: "invalid_request", message: /unknown key "quoted"/ });
 });

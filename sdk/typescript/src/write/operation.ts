@@ -18,7 +18,7 @@ import { isObject } from "../verifier/json.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
 import { encodeLayout } from "./layout.js";
-import { checkOperationShape } from "./operation_shape.js";
+import { readOperationMembers } from "./operation_shape.js";
 
 /** `unchanged` holds the whole stored document. As in `fields`, a key that is not a field, such as a join, is an error. */
 export type WriteCondition = "absent" | "present" | { readonly unchanged: Fields };
@@ -97,9 +97,9 @@ function isDocumentOperation(operation: Operation): operation is DocumentOperati
   return "collection" in operation && typeof operation.collection === "string";
 }
 
-/** Returns a checked copy that shares no object with `operation`. It needs no schema, so a write can take it before its first `await`. */
-export function copyOperation(operation: Operation): Operation {
-  checkOperationShape(operation);
+/** Returns a checked copy that shares no object with `input`. It needs no schema, so a write can take it before its first `await`. */
+export function copyOperation(input: Operation): Operation {
+  const operation = readOperationMembers(input) as Operation;
   if (isDocumentOperation(operation)) {
     const condition = isObject(operation.if) ? { if: { unchanged: copyFields(operation.if.unchanged) } } : {};
     return { ...operation, fields: copyFields(operation.fields), ...condition };

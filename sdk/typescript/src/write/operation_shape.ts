@@ -37,20 +37,23 @@ const SHAPES: Readonly<Record<string, Shape>> = {
   set_schema: { schemaJson: ["string"] },
 };
 
-/** Throws unless `operation` has the keys and the types that `Operation` declares. */
-export function checkOperationShape(operation: unknown): void {
+/** Returns the members of `operation`, inherited ones and getters too. Throws unless they are those that `Operation` declares. */
+export function readOperationMembers(operation: unknown): object {
   if (!isObject(operation)) rejectRequest(`an operation is ${describeType(operation)}, expected an object`);
   const { kind, ...members } = operation;
   const shape = Object.entries(SHAPES).find(([name]) => name === kind)?.[1];
   if (!shape) rejectRequest(`an operation has kind ${JSON.stringify(kind)}, expected one of ${Object.keys(SHAPES).join(", ")}`);
   const description = `an operation of kind ${String(kind)}`;
   checkKeys(members, Object.keys(shape), description);
+  const copy: Record<string, unknown> = { kind };
   for (const [key, types] of Object.entries(shape)) {
-    const type = describeType(operation[key]);
+    copy[key] = operation[key];
+    const type = describeType(copy[key]);
     if (!types.includes(type)) rejectRequest(`${key} of ${description} is ${type}, expected ${types.join(" or ")}`);
   }
-  const condition = operation["if"];
-  if (!isObject(condition)) return;
+  const condition = copy["if"];
+  if (!isObject(condition)) return copy;
   checkKeys(condition, ["unchanged"], "if");
   if (!isObject(condition["unchanged"])) rejectRequest(`if.unchanged is ${describeType(condition["unchanged"])}, expected a stored row`);
+  return copy;
 }
