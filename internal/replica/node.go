@@ -94,7 +94,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 	defer r.node.Store(nil)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return node.Run(ctx) })
+	group.Go(func() error { return r.runConsensus(ctx, node) })
 	group.Go(func() error { return r.rosterFollower.run(ctx) })
 	group.Go(func() error { return r.followLog(ctx, node, store) })
 	return group.Wait()

@@ -55,7 +55,11 @@ func lacksCertifiedEpochEnd(status consensus.Status, roster *membership.Roster) 
 // has passed either the start-up check or the height of that end.
 func (r *Replica) checkSecondChain() error {
 	roster := r.roster.Load() // Before the status, so that an epoch which this log ends in between is no contradiction.
-	status := r.node.Load().GetStatus()
+	node := r.node.Load()
+	if node == nil {
+		return nil
+	}
+	status := node.GetStatus()
 	if !status.IsSoleVoter || !lacksCertifiedEpochEnd(status, roster) {
 		return nil
 	}

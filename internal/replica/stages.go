@@ -56,6 +56,10 @@ func (p *pipeline) checkBlocks(ctx context.Context, output chan<- checkedBlock) 
 	gate := preloadGate{deadline: time.Now().Add(maxReplayTime)}
 	for {
 		block, err := p.node.NextBlock(ctx)
+		if errors.Is(err, consensus.ErrStopped) {
+			<-ctx.Done() // runConsensus decides when the pipeline ends, and has the cause.
+			return nil
+		}
 		if err != nil {
 			return err
 		}

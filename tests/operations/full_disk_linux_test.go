@@ -40,6 +40,10 @@ func TestReplicaRecoversFromAFullDisk(t *testing.T) {
 		f.mustWriteProfiles(1000)
 	}
 	f.waitForStatus(1, "reports the full disk", func(status api.Status) bool { return strings.Contains(status.Reason, "no space left") })
+	// Role is "joining" while consensus does not run.
+	f.waitForStatus(1, "serves its last root without consensus", func(status api.Status) bool {
+		return status.Role == "joining" && status.CertifiedHeight > 0
+	})
 
 	requireNoError(t, os.Remove(fillerPath))
 	f.mustWriteProfiles(1)

@@ -131,6 +131,9 @@ func (s *Store) pinLatest() (*Snapshot, *engine.Pin, error) {
 // Metadata returns the metadata of the last checkpoint, or nil if there is none. It is read-only.
 func (s *Store) Metadata() []byte { return s.saved.Load().Metadata }
 
+// MeasureRemovedBytes returns the size of the files that only old snapshots and views keep on disk. Close frees them.
+func (s *Store) MeasureRemovedBytes() int64 { return s.segments.MeasureAllRemoved() }
+
 // GetStatistics returns the current statistics.
 func (s *Store) GetStatistics() engine.Statistics {
 	disk, totalBytes := s.segments.GetStatistics(), s.cache.memory.GetTotalBytes()

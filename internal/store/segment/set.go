@@ -269,6 +269,11 @@ func (s *Set) MeasureRemoved(retentions []*Retention) (byteCount int64) {
 	return byteCount
 }
 
+// MeasureAllRemoved returns the size of the segments that commits have removed, and that stay on disk until Release or Close.
+func (s *Set) MeasureAllRemoved() int64 {
+	return s.MeasureRemoved([]*Retention{{files: slices.DeleteFunc(slices.Clone(*s.files.Load()), func(f *file) bool { return f == nil })}})
+}
+
 // Release ends the reads of a segment that a commit has removed. Its space and number become free once
 // no call of Retain holds it.
 func (s *Set) Release(number uint32) { s.releaseFiles([]*file{(*s.files.Load())[number]}) }
