@@ -65,6 +65,8 @@ type exchange struct {
 	executor   query.Executor
 	encoder    delta.Encoder
 	buffer     []byte
+	// hasLargestReservation means that no attempt with a higher limit follows this one.
+	hasLargestReservation bool
 	// sharedKey and scratch belong to sharedProofCache.
 	sharedKey, scratch []byte
 }
@@ -106,11 +108,15 @@ func (s *server) proveSmall(r *request, root *replica.Root) (err error) {
 	return err
 }
 
+// getMaxResponseBytes leaves a quarter of the budget to the smaller transfers.
+func (s *server) getMaxResponseBytes() int {
+	return min(api.MaxResponseBytes, int(s.transfers.capacity/4*3))
+}
+
 // proveLarge sets the body of the response. It waits for memory and for a processor behind all smaller requests.
 func (s *server) proveLarge(r *request) error {
 	r.connection.leaveLoop()
-	// A quarter of the budget stays available to the smaller transfers.
-	maxBytes := min(api.MaxResponseBytes, int(s.transfers.capacity/4*3))
+	maxBytes := s.getMaxResponseBytes()
 	deadline := time.Now().Add(maxQueueTimeout)
 	for limitBytes := smallResponseBytes; limitBytes < maxBytes; {
 		limitBytes = min(reservationGrowth*limitBytes, maxBytes)
@@ -119,9 +125,9 @@ func (s *server) proveLarge(r *request) error {
 		}
 	}
 	if maxBytes < api.MaxResponseBytes {
-		return api.Refusef(api.TooLarge, "the response, or what it needs from disk, has more than %d bytes, which is the limit of a replica with a memory setting of %s", maxBytes, s.settings.Memory)
+		return api.Refusef(api.TooLarge, "the response has more than %d bytes, which is the limit of a replica with a memory setting of %s", maxBytes, s.settings.Memory)
 	}
-	return api.Refusef(api.TooLarge, "the response, or what it needs from disk, has more than %d bytes", maxBytes)
+	return api.Refusef(api.TooLarge, "the response has more than %d bytes", maxBytes)
 }
 
 // attemptLargeProof builds the response outside the Go heap, where only the pages that it fills are
@@ -149,6 +155,7 @@ func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Tim
 	adviseHugePages(response.mapping)
 	e := acquireExchange(&largeExchanges)
 	defer e.release()
+	e.hasLargestReservation = limitBytes == s.getMaxResponseBytes()
 	if response.body, err = s.appendProof(response.mapping[:0], e, r, root, query.MaxCost, limitBytes); err == nil {
 		response.reservation.shrink(min(limitBytes, (len(response.body)+hugePageBytes-1)&^(hugePageBytes-1)), transferUsage)
 	}
@@ -174,6 +181,11 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	defer e.prover.Reset(nil)
 	// The leaves of a small proof also hold entries that it does not reveal.
 	e.prover.MaxProofBytes, e.prover.MaxLoadBytes, e.prover.BeforeWait = maxBytes, maxBytes+smallResponseBytes, r.connection.beforeWait
+	// Disk reads move a request to a larger reservation. The largest one bounds only its memory, so that no valid query is too large for a cold cache.
+	if e.prover.MaxUncachedBytes = 0; e.hasLargestReservation {
+		e.prover.MaxLoadBytes, e.prover.MaxUncachedBytes = 0, e.prover.MaxLoadBytes
+	}
+	e.tierReader.MaxUncachedBytes = e.prover.MaxUncachedBytes
 	proven := &r.read
 	if e.executor.TierReader, e.prover.PacksBodies = nil, proven.Root.AcceptsCompact; proven.Root.AcceptsCompact {
 		e.tierReader.Reset(root.Snapshot)

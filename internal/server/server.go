@@ -198,6 +198,8 @@ func (s *server) toRefusal(err error) *api.Refusal {
 		return api.Refusef(api.BadRequest, "%v", err)
 	case errors.Is(err, store.ErrExpired):
 		return api.Refusef(api.Overloaded, "the selected root left the window before the request had read it")
+	case errors.Is(err, store.ErrUncached):
+		return api.Refusef(api.Overloaded, "%v; a retry finds more of them cached", err)
 	case !errors.Is(err, store.ErrClosed):
 		s.logger.Error("request failed", "error", err)
 	}

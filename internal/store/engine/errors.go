@@ -24,6 +24,8 @@ var (
 	ErrExpired = errors.New("snapshot has expired")
 	// ErrProofTooLarge means that a proof exceeds Prover.MaxProofBytes or a limit of the verifier.
 	ErrProofTooLarge = trie.ErrProofTooLarge
+	// ErrUncached means that a proof exceeds Prover.MaxUncachedBytes. It may succeed later, with the leaves that it has cached.
+	ErrUncached = errors.New("the cache has no room for the leaves of the proof")
 	// ErrInvalidChunk means that a manifest or a chunk does not match the expected root.
 	ErrInvalidChunk = errors.New("invalid state chunk")
 )

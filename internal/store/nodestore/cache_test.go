@@ -235,3 +235,18 @@ func TestCommitLoadsItsLeavesBeforeItBlocksTheEvictor(t *testing.T) {
 		t.Errorf("the commit loaded %d leaves, %d of them before it took writerMutex, expected 3 and 3", store.leafLoadCount.Load(), earlyCount)
 	}
 }
+
+// TestProofIsChargedOnlyForUncachedLeaves scans all numbers, which are several times the limit and the smaller cache.
+func TestProofIsChargedOnlyForUncachedLeaves(t *testing.T) {
+	for cacheBytes, expected := range map[int64]error{64 << 20: nil, 1 << 20: engine.ErrUncached} {
+		store, _ := newGenerator(1).openNumbers(t, cacheBytes)
+		prover := Prover{MaxUncachedBytes: 100 << 10}
+		prover.Reset(store.Latest())
+		_, err := prover.Scan(nil, "numbers", trie.Range{}, false, numberCount, 1)
+		requireErrorIs(t, err, expected)
+		if prover.Reset(nil); store.GetStatistics().PageLoadCount == 0 {
+			t.Errorf("a cache of %d bytes has loaded no leaf, expected the proof to fill it", cacheBytes)
+		}
+		checkAccounting(t, store)
+	}
+}

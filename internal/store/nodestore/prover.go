@@ -1,6 +1,10 @@
 package nodestore
 
 import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/prover"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -13,7 +17,27 @@ type Prover struct {
 	YieldsToCommits bool
 	// IsLarge denies the proof the priority of queries at the disk. Reset reads both of these fields.
 	IsLarge bool
-	proven  provenSnapshot
+	// MaxUncachedBytes, unless 0, makes a call fail with ErrUncached before the entries that the proof keeps outside the cache exceed it.
+	// Unlike MaxLoadBytes, it counts neither a leaf that the cache takes nor the rest of a leaf of which only a path is kept.
+	MaxUncachedBytes int
+	uncachedBytes    atomic.Int64
+	proven           provenSnapshot
+}
+
+// reserveUncached counts the private ones of loads. It is safe for concurrent use.
+func (p *Prover) reserveUncached(loads []leafLoad) error {
+	var byteCount int64
+	for _, load := range loads {
+		if leafBytes := int64(load.stub.ByteCount); load.isPrivate && load.pruned != nil {
+			byteCount += min(estimatePathBytes(load.stub), leafBytes)
+		} else if load.isPrivate {
+			byteCount += leafBytes
+		}
+	}
+	if totalBytes := p.uncachedBytes.Add(byteCount); p.MaxUncachedBytes != 0 && totalBytes > int64(p.MaxUncachedBytes) {
+		return fmt.Errorf("%w: it needs at least %d bytes outside the cache, expected at most %d", engine.ErrUncached, totalBytes, p.MaxUncachedBytes)
+	}
+	return nil
 }
 
 // Reset starts a new proof. Call Reset(nil) before a prover is pooled, so that it retains no leaves.
@@ -24,17 +48,19 @@ func (p *Prover) Reset(snapshot *Snapshot) {
 		used.release()
 	}
 	clear(p.proven.sources)
+	p.uncachedBytes.Store(0)
 	purpose := queryRead
 	if p.IsLarge {
 		purpose = lookupRead
 	}
-	if p.proven = (provenSnapshot{snapshot, purpose, p.YieldsToCommits, p.proven.sources[:0]}); snapshot != nil {
+	if p.proven = (provenSnapshot{p, snapshot, purpose, p.YieldsToCommits, p.proven.sources[:0]}); snapshot != nil {
 		p.Prover.Reset(&p.proven)
 	}
 }
 
 // provenSnapshot is a prover.Snapshot that keeps the sources of one proof, and with them the leaves that were not cached.
 type provenSnapshot struct {
+	prover          *Prover
 	snapshot        *Snapshot
 	purpose         readPurpose
 	yieldsToCommits bool
@@ -44,6 +70,7 @@ type provenSnapshot struct {
 func (p *provenSnapshot) GetQueryTree(name string) prover.Tree {
 	reader, source := Tree{snapshot: p.snapshot, state: p.snapshot.trees[name], purpose: p.purpose}.open()
 	source.reusesMemory, source.yieldsToCommits = true, p.yieldsToCommits
+	source.prover = p.prover
 	p.sources = append(p.sources, source)
 	return reader
 }

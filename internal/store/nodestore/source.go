@@ -53,6 +53,8 @@ type source struct {
 	reusesMemory bool
 	// yieldsToCommits makes a load fail with ErrExpired while the pin of snapshot blocks a commit.
 	yieldsToCommits bool
+	// prover, unless nil, limits the leaves that stay outside the cache.
+	prover *Prover
 	// budgetBytes, unless nil, is the size that this and other sources may still load. Beyond it, a load fails with errCacheFull.
 	budgetBytes *atomic.Int64
 	// unlisted has the stubs that are in no snapshot, and so must stay out of the leafTable.
@@ -235,6 +237,11 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	}
 	if privateBytes > 0 && s.requiresCache {
 		return errCacheFull
+	}
+	if privateBytes > 0 && s.prover != nil {
+		if err := s.prover.reserveUncached(loads); err != nil {
+			return err
+		}
 	}
 	reader := takeLeafReader()
 	defer reader.release()
