@@ -82,9 +82,10 @@ type checkpoint struct {
 	emptySegments []uint32
 	isObsolete    []bool
 
-	// mutex guards savedLeaves, which has the new records that are not given to their stubs yet.
+	// mutex guards savedLeaves, which has the new records that are not given to their stubs yet, and savedBytes, their size.
 	mutex       sync.Mutex
 	savedLeaves []leafUpdate
+	savedBytes  int
 }
 
 // appendRecords writes the unsaved leaves and the changed partitions of the snapshot, and fills the state. Nothing that later commits
@@ -149,43 +150,55 @@ func (c *checkpoint) listEmptySegments() {
 
 // writePiece writes the changed stubs of piece, and the leaves of those that are unsaved.
 func (c *checkpoint) writePiece(tree *treeState, piece indexlog.Piece, differ *indexlog.Differ) ([]*indexlog.Partition, error) {
-	_, pin, err := c.store.pinLatest() // For the unsaved leaves; see recycler.holdIndex.
-	if err != nil {
-		return nil, err
-	}
-	defer pin.Release()
 	writer := c.store.takeLeafWriter()
 	defer writer.release()
-	var saved []leafUpdate
-	defer func() { c.addSavedLeaves(saved) }()
 	savedLocations := map[*node.Stub]segment.Location{}
 	writer.index.Streams = c.store.indexStreams
 	return writer.index.WritePiece(tree.name, differ, piece, func(stub *node.Stub) (segment.Location, error) {
-		// In this order, because an eviction sets the location before it clears the subtree.
-		cached := stub.Subtree.Load()
-		if location := stub.GetLocation(); location != 0 || savedLocations[stub] != 0 {
-			if c.visitLocation != nil {
-				c.visitLocation(location)
+		if stub.GetLocation() == 0 && savedLocations[stub] == 0 {
+			location, err := c.writeUnsavedLeaf(writer, tree, stub)
+			if location != 0 || err != nil {
+				savedLocations[stub] = location
+				return location, err
 			}
-			return cmp.Or(location, savedLocations[stub]), nil
 		}
-		location, err := writer.writeSubtree(c.store.hotStream, tree.name, cached)
-		if err == nil {
-			savedLocations[stub] = location
-			saved = append(saved, leafUpdate{tree: tree.treeKey, stub: stub, location: location})
+		location := stub.GetLocation()
+		if c.visitLocation != nil {
+			c.visitLocation(location)
 		}
-		return location, err
+		return cmp.Or(location, savedLocations[stub]), nil
 	})
 }
 
-// addSavedLeaves gives the stubs their records in batches. A stub that gets its record early lets more commits extend a delta.
-func (c *checkpoint) addSavedLeaves(saved []leafUpdate) {
-	const batchLength = 8192
+// writeUnsavedLeaf returns the new record of stub, or 0 if that has one by now. Its pin, which recycler.holdIndex requires, lasts for one
+// leaf: a piece can have all that was inserted since the last checkpoint, and commits would wait for memory until that is written.
+func (c *checkpoint) writeUnsavedLeaf(writer *leafWriter, tree *treeState, stub *node.Stub) (segment.Location, error) {
+	_, pin, err := c.store.pinLatest()
+	if err != nil {
+		return 0, err
+	}
+	defer pin.Release()
+	// In this order, because an eviction sets the location before it clears the subtree.
+	cached := stub.Subtree.Load()
+	if stub.GetLocation() != 0 {
+		return 0, nil
+	}
+	location, err := writer.writeSubtree(c.store.hotStream, tree.name, cached)
+	if err == nil {
+		c.addSavedLeaf(leafUpdate{tree: tree.treeKey, stub: stub, location: location})
+	}
+	return location, err
+}
+
+// addSavedLeaf gives the stubs their records in batches. A stub that gets its record early lets more commits extend a delta, and
+// is evicted without a second record.
+func (c *checkpoint) addSavedLeaf(saved leafUpdate) {
 	var batch []leafUpdate
 	c.mutex.Lock()
-	if c.savedLeaves = append(c.savedLeaves, saved...); len(c.savedLeaves) >= batchLength {
+	c.savedLeaves = append(c.savedLeaves, saved)
+	if c.savedBytes += saved.location.GetLength(); c.savedBytes >= maxStepBytes {
 		batch = c.savedLeaves
-		c.savedLeaves = nil
+		c.savedLeaves, c.savedBytes = nil, 0
 	}
 	c.mutex.Unlock()
 	c.store.applyUpdates(batch)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
@@ -201,4 +202,30 @@ func TestLeafStaysValidWhileACheckpointEncodesIt(t *testing.T) {
 	close(resumed)
 	requireNoError(t, group.Wait())
 	checkDisk(t, store)
+}
+
+// TestCheckpointOfOneLargePieceLetsSnapshotsExpire commits during each write of the first checkpoint of a tree.
+func TestCheckpointOfOneLargePieceLetsSnapshotsExpire(t *testing.T) {
+	const count, valueBytes = 500, 10_000
+	var onWrite atomic.Pointer[func()]
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if callback := onWrite.Load(); op.Kind == errorfs.OpFileWriteAt && callback != nil {
+			(*callback)()
+		}
+		return nil
+	}))
+	store := openStore(t, engine.Options{FS: fs})
+	stopWorkers(store)
+	putRandomValues(t, store, count, valueBytes, func(int) bool { return true })
+	first, expiredCount := store.Latest(), 0
+	onWrite.Store(new(func() {
+		putRandomValues(t, store, 0, 0, nil)
+		store.recycler.recycleExpired(0)
+		// The hold keeps expired generations until all leaves are written.
+		expiredCount = max(expiredCount, len(store.recycler.held))
+	}))
+	requireNoError(t, store.Checkpoint(first, nil))
+	if onWrite.Store(nil); expiredCount < 2 {
+		t.Errorf("%d snapshots expired while the checkpoint wrote its leaves, expected at least 2", expiredCount)
+	}
 }
