@@ -23,7 +23,7 @@ const (
 	taskOverhead = 25 * time.Microsecond
 	// maxRunnablePerProcessor limits the goroutines that admitted tasks can put ahead of a step of consensus or execution.
 	maxRunnablePerProcessor = 4
-	// flowCount is the width of taskClass.queuedFlows.
+	// A class has flowCount flows for small bodies, and as many for large ones. They fill taskClass.queuedFlows.
 	flowCount = 32
 )
 
@@ -48,9 +48,9 @@ type admissionQueue struct {
 type taskClass struct {
 	// maxRunnableCount is the number of goroutines that wait for a processor at which the class starts no second task.
 	maxRunnableCount int
-	flows            [flowCount]taskFlow
+	flows            [2 * flowCount]taskFlow
 	// Bit n of queuedFlows is set while flows[n] has a task.
-	queuedFlows uint32
+	queuedFlows uint64
 	activeCount int
 	// virtualTime is the highest usedTime at which a flow has started a task.
 	usedTime, virtualTime time.Duration
@@ -69,7 +69,11 @@ var flowSeed = maphash.MakeSeed()
 // address would hold one request of each phone, and so serve an overload oldest first.
 func getFlowIndex(client netip.Addr, bodyBytes int) int {
 	sizeClass := bits.Len(uint(bodyBytes>>9)) / 2
-	return (int(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16())%flowCount) + sizeClass) % flowCount
+	index := (int(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16())%flowCount) + sizeClass) % flowCount
+	if bodyBytes > smallBodyBytes { // A flood of large bodies from many addresses then shares no flow with a phone.
+		index += flowCount
+	}
+	return index
 }
 
 func (q *admissionQueue) addClass() *taskClass {
@@ -96,7 +100,7 @@ func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int)
 	for _, class := range q.classes {
 		var leastUsed *taskFlow
 		for remaining := class.queuedFlows; remaining != 0; remaining &= remaining - 1 {
-			flow := &class.flows[bits.TrailingZeros32(remaining)]
+			flow := &class.flows[bits.TrailingZeros64(remaining)]
 			if flow.arrivals.getMaxAge(now) >= arrivalTimeout {
 				return q.remove(flow.arrivals.oldest), true
 			}

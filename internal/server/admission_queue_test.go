@@ -117,13 +117,13 @@ func TestClassWithoutAnActiveTaskNeedsNoCapacity(t *testing.T) {
 
 func TestFlowsSeparateAddressesAndSizes(t *testing.T) {
 	client, used := netip.MustParseAddr("2001:db8::1"), map[int]bool{}
-	if getFlowIndex(client, 100) == getFlowIndex(client, 80<<10) || getFlowIndex(client, 100) != getFlowIndex(client.Next(), 200) {
+	if getFlowIndex(client, 100) == getFlowIndex(client, smallBodyBytes) || getFlowIndex(client, 100) != getFlowIndex(client.Next(), 200) {
 		t.Error("one /64 has the wrong flows, expected one for each size class")
 	}
 	for address, index := netip.MustParseAddr("10.0.0.0"), 0; index < 10_000; address, index = address.Next(), index+1 {
-		used[getFlowIndex(address, 100)] = true
+		used[getFlowIndex(address, 100)], used[getFlowIndex(address, smallBodyBytes+1)] = true, true
 	}
-	if len(used) != flowCount {
-		t.Errorf("10,000 addresses use %d flows, expected %d", len(used), flowCount)
+	if len(used) != 2*flowCount {
+		t.Errorf("small and large bodies of 10,000 addresses use %d flows, expected %d", len(used), 2*flowCount)
 	}
 }
