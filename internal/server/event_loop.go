@@ -200,7 +200,8 @@ func (l *eventLoop) takeTask(now time.Time, hasExecutionPriority bool, excessLag
 			return t, refuseAction
 		case t != nil:
 			return t, startAction
-		case runnableCount > 0:
+		// No task reports that the goroutines have run, so one worker has to look again. Several would count each other.
+		case runnableCount > 0 && q.activeCount < activeLimit && l.runningCount == 1:
 			return nil, yieldAction
 		}
 	}

@@ -49,7 +49,7 @@ func TestNoFurtherTaskStartsWhileGoroutinesWaitForProcessors(t *testing.T) {
 		{1, true, yieldAction},
 	} {
 		l := newEventLoop(nil, &diskHandler{}, 100)
-		l.queue.processorCount, l.runningCount = processorCount, processorCount
+		l.queue.processorCount, l.runningCount = processorCount, 1
 		l.countRunnable = func() int { return test.runnableCount }
 		class := l.queue.addClass()
 		// Each processor may have an active task in any case.
