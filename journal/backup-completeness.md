@@ -32,6 +32,7 @@ I first argued that half of the voters suffices, because it exceeds the tolerate
 So a report also says whether its voter has seen a commit since its start. If one has not, the backup needs one more voter, by the rule that [a commit follows](bugs/old-disk-with-odd-voters.md).
 
 **One later report is ignored, and two are not.** Enough confirmations prove a later report false, or its write unacknowledged, unless the confirming voters have old disks. Two later reports are more likely to be true than false.
+A second test had two old disks among six voters, and the one voter with the write was ignored. So even one report counts, unless half of the voters confirm without having restarted.
 The replica waits 5 s for a later report or a silent voter before it goes on without it.
 
 The first version waited within one pipeline, so 5 of 11 backups of a replica that was behind failed when it chose a state sync. The wait now continues with the next pipeline.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -39,6 +40,9 @@ func newExportCommand() *cobra.Command {
 					_ = bar.Add(documentCount)
 				})
 				_ = bar.Clear()
+				if errors.Is(err, proofjoin.ErrNotRetained) {
+					err = fmt.Errorf("%w; its replica has restarted, or has ended the lease after 12 h or for its disk space, which is not limited with an admin's --key", err)
+				}
 				if err != nil {
 					return fmt.Errorf("the export is incomplete, after %d documents: %w", total, err)
 				}

@@ -142,18 +142,18 @@ func TestClientsCannotTakeTheLeasesOfAdmins(t *testing.T) {
 	requireNoError(t, err)
 }
 
-// TestStaggeredLeasesOfClientsRetainOneState rewrites a quarter of the state between two leases of one client, and later all of it.
-func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
-	const valueCount, valueBytes = 20, 100_000
+// valueCount values of valueBytes are the state of newRewritingLeaser.
+const valueCount, valueBytes = 20, 100_000
+
+// newRewritingLeaser returns a function that returns the height of a new lease, after a commit that replaces changedCount values.
+func newRewritingLeaser(t *testing.T) (*leaseTable, func(holder Client, changedCount int) uint64) {
 	p, publishRoot := newLeasingPipeline(t)
 	var err error
 	p.store, err = store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 1 << 20, SegmentBytes: valueBytes})
 	requireNoError(t, err)
-	leases, random := &p.checkpointer.leases, rand.NewChaCha8([32]byte{})
-	admin, client, other := Client{IsAdmin: true}, Client{Address: netip.MustParseAddr("192.0.2.1")}, Client{Address: netip.MustParseAddr("192.0.2.2")}
+	random := rand.NewChaCha8([32]byte{})
 	var height uint64
-	// takeLease returns the height of a new lease, after a commit that replaces changedCount values.
-	takeLease := func(holder Client, changedCount int) uint64 {
+	return &p.checkpointer.leases, func(holder Client, changedCount int) uint64 {
 		batch, value := p.store.NewBatch(), make([]byte, valueBytes)
 		for index := range changedCount {
 			_, _ = random.Read(value)
@@ -168,6 +168,25 @@ func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
 		requireNoError(t, err)
 		return height
 	}
+}
+
+func TestKnownIssueAnotherLeaseEndsOneThatRetainsAWholeState(t *testing.T) {
+	leases, takeLease := newRewritingLeaser(t)
+	first, second := Client{Address: netip.MustParseAddr("192.0.2.1")}, Client{Address: netip.MustParseAddr("192.0.2.2")}
+	firstHeight := takeLease(first, valueCount)
+	takeLease(second, valueCount)
+	for range 12 {
+		takeLease(Client{IsAdmin: true}, valueCount)
+	}
+	if leases.renewAtHeight(first.getHolder(), firstHeight) != nil {
+		t.Error("the first lease remains, so the known issue is gone")
+	}
+}
+
+// TestStaggeredLeasesOfClientsRetainOneState rewrites a quarter of the state between two leases of one client, and later all of it.
+func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
+	leases, takeLease := newRewritingLeaser(t)
+	admin, client, other := Client{IsAdmin: true}, Client{Address: netip.MustParseAddr("192.0.2.1")}, Client{Address: netip.MustParseAddr("192.0.2.2")}
 	adminHeight := takeLease(admin, valueCount)
 	otherHeight := takeLease(other, 0)
 	for range 10 {
@@ -176,8 +195,9 @@ func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
 	if leases.renewAtHeight(other.getHolder(), otherHeight) == nil {
 		t.Error("the leases of one client ended the only one of another")
 	}
+	var height uint64
 	for range 12 {
-		takeLease(client, valueCount)
+		height = takeLease(client, valueCount)
 	}
 	if count := leases.getCount(); count > 3 || leases.renewAtHeight(admin.getHolder(), adminHeight) == nil || leases.renewAtHeight(client.getHolder(), height) == nil {
 		t.Errorf("%d leases remain, expected the admin's, the client's newest, and at most one more", count)

@@ -62,8 +62,8 @@ type surveyResult struct {
 }
 
 // check asks each of signers that has not been asked, until ctx ends, and returns the result so far for a state at height.
-// One voter with a later write does not prevent it, because that write was never acknowledged or the report is false. Two do,
-// because the confirming voters may have old disks.
+// One voter with a later write does not prevent it if half of the voters confirm the state and have not restarted: that write was then
+// never acknowledged, or the report is false. Otherwise it does, because several disks may be old.
 func (s *writeSurvey) check(ctx context.Context, signers *certificate.SignerSet, height uint64) surveyResult {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -89,12 +89,13 @@ func (s *writeSurvey) check(ctx context.Context, signers *certificate.SignerSet,
 	if slices.Sort(heights); len(heights) >= requiredCount {
 		result.requiredHeight = heights[requiredCount-1]
 	}
-	if unconfirmedCount > 0 {
-		requiredCount = min(requiredCount+1, signers.Len())
+	confirmedCount, maxLaterCount := len(heights)-len(laterVoters), 1
+	if confirmedCount-unconfirmedCount < requiredCount && unconfirmedCount > 0 {
+		requiredCount, maxLaterCount = min(requiredCount+1, signers.Len()), 0
 	}
-	if confirmedCount := len(heights) - len(laterVoters); confirmedCount < requiredCount || len(laterVoters) > 1 {
-		result.err = fmt.Errorf("%w: the replica can supply height %d, and %d of the %d voters confirm that they have no later write, expected at least %d, and at most one that has; %s",
-			ErrIncompleteBackup, height, confirmedCount, signers.Len(), requiredCount, describeVoters(laterVoters, silentVoters))
+	if confirmedCount < requiredCount || len(laterVoters) > maxLaterCount {
+		result.err = fmt.Errorf("%w: the replica can supply height %d, and %d of the %d voters confirm that they have no later write, expected at least %d, and at most %d that have; %s",
+			ErrIncompleteBackup, height, confirmedCount, signers.Len(), requiredCount, maxLaterCount, describeVoters(laterVoters, silentVoters))
 	}
 	return result
 }

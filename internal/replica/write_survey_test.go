@@ -81,3 +81,10 @@ func TestSurveyToleratesOneFalseReportAndHalfOfTheVotersDown(t *testing.T) {
 		}
 	}
 }
+
+func TestSurveyHeedsOneLaterReportBesideRestartedVoters(t *testing.T) {
+	heights := map[uint32]uint64{0: 5, 1: 5, 2: 11, 4: 10, 5: 10}
+	if result := runSurvey(t, certificatetest.NewVoters(t, 0, 6).Set, heights, 0, 1); !errors.Is(result.err, ErrIncompleteBackup) {
+		t.Errorf("with two old disks of six, the error is %v, expected ErrIncompleteBackup", result.err)
+	}
+}
