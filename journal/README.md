@@ -52,6 +52,8 @@ A title in *italics* is of a design that a later one has replaced.
 - [The size of the resident index](index-size.md)
 - [Reading the releases' stores without their engine](migration-reader.md)
 - [The node store against the page store](store-comparison.md)
+- [Parity for the index](index-parity.md)
+- [The cleaner's back pressure](cleaner-back-pressure.md)
 
 ## Execution and schemas
 
@@ -92,6 +94,8 @@ A title in *italics* is of a design that a later one has replaced.
 - [Changing members safely](membership.md)
 - [The height after a restore](restore-height.md)
 - [Incremental backups and archived blocks](archive.md)
+- [Which states an archive covers](archive-coverage.md)
+- [Establishing that a backup has every acknowledged write](backup-completeness.md)
 - [Replacing a state or a log from inside its directory](directory-replacement.md)
 - [An epoch of one voter never ends](sole-voter-growth.md)
 - [Non-voters are leaves of the relay tree](non-voters-as-leaves.md)
@@ -111,6 +115,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [Signed requests: backups, profiles and the leases of admins](admin-requests.md)
 - [Clients behind a load balancer](trusted-proxies.md)
 - [HTTP/2 and acknowledged uploads on the server](http2-server.md)
+- [One admission for the work of clients](admission.md)
 
 ## Clients
 
@@ -125,6 +130,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [An app's screens, and phones](app-screens.md)
 - [Keys that never leave the device](hardware-keys.md)
 - [Cached pages and the outbox](offline.md)
+- [What an outbox stores, and when](outbox-attempts.md)
 - [The Go SDK on phones](mobile-binding.md)
 - [One transport policy for both SDKs](client-transport.md)
 - [The TypeScript SDK on the shared transport policy](typescript-transport.md)
@@ -140,6 +146,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [The history check](fault-check.md)
 - [The independent check of the new store](final-check.md)
 - [The independent check](independent-check.md)
+- [Limits that stay](unfixable-limits.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)
 - [Tests that had been eased](eased-tests.md)
 - [The time of CI](ci-time.md)
