@@ -21,3 +21,27 @@ plus half of what the pass frees, in proportion to the progress of the pass. So 
 | **Count each copied record and each passed stub** | Chosen |
 
 A pass that meets damage ends its back pressure, because it may then wait for bad sectors or peers.
+
+## Measurements
+
+One voter with 1 GiB and 1.1 GB of documents of 36 KB, 400 overwrites a second, on a FUSE disk of 125 MB/s.
+
+| | Longest time without a height, s | Failed writes |
+|---|--:|--:|
+| Before, three runs that each ended at the first long gap | 4.9; 5.2; 6.0 | 494 to 585 |
+| After, one run of 140 s | 0.12 | 0 |
+
+The write capacity, with the fixes for [long records](bugs/cleaner-overcounted-long-records.md) and [free space](bugs/cleaner-ignored-the-free-space.md): `benchmarks/disk.sh` at scale 0.001 with 400 MiB,
+3 vCPUs, 100 feeds/s and 12,000 writes/s offered, for 30 s after the warm-up. The runs alternated, on a machine with a load average of 36 to 61, so they can show only a large loss.
+
+| | Writes/s | KB written a write |
+|---|--:|--:|
+| Before | 5,900; 8,900; 7,700 | 2.6; 3.0; 2.9 |
+| After | 8,400; 9,800; 7,700 | 2.9; 2.7; 2.5 |
+
+The gaps under inserts alone had [another cause](bugs/checkpoint-of-inserts-held-commits.md).
+
+## Open
+
+- No run limited the disk's operations a second, or had a purge or a backup beside the cleaner.
+- Nothing slows commits while emptied segments wait for a checkpoint.

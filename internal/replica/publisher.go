@@ -161,6 +161,7 @@ func (p *publisher) publishLocked(root *Root) {
 		p.replica.logger.Info("serving", "height", root.Header.Height)
 		p.replica.setCondition(api.Serving, "")
 	}
+	p.replica.window.spareBytes = p.store.GetSpareBytes()
 	p.replica.window.publish(root)
 	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
 	p.replica.metrics.certificationSeconds.Observe(p.replica.faults.readClock().Sub(root.Header.Time()).Seconds())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -101,5 +102,31 @@ func TestCatchingUpWithAFullCacheExpiresOldRoots(t *testing.T) {
 		if isDropped := p.getCertified() == nil; isDropped != isQuorumAhead {
 			t.Errorf("the old root was dropped: %t, expected %t", isDropped, isQuorumAhead)
 		}
+	}
+}
+
+func TestOldRootsUseTheFreeCache(t *testing.T) {
+	const cacheBytes, valueBytes, lastHeight = 8 << 20, 100_000, 100
+	s, err := store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: cacheBytes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	r := newServingReplica()
+	r.logger, r.window = slog.New(slog.DiscardHandler), newWindow(time.Hour, cacheBytes/windowCacheDivisor)
+	r.metrics = &metrics{certificationSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{})}
+	p := newPublisher(r, s, func(*Root) bool { return false })
+	p.enable(0)
+	for height := range uint64(lastHeight + 1) {
+		batch := s.NewBatch()
+		batch.Tree("tree", trie.Plain).Put([]byte("key"), trie.NewValue(append(make([]byte, valueBytes), byte(height))))
+		snapshot, err := batch.Commit()
+		if err != nil {
+			t.Fatal(err)
+		}
+		p.addCertified(newTestRoot(height, snapshot))
+	}
+	if retainedBytes := len(r.window.current.Load().roots) * valueBytes; retainedBytes < cacheBytes/4 || retainedBytes > cacheBytes/2 {
+		t.Errorf("the window retains about %d bytes, expected a quarter to half of the cache's %d", retainedBytes, cacheBytes)
 	}
 }

@@ -60,9 +60,11 @@ func (r *Root) isWithinBounds(selector *api.RootSelector) bool {
 // and clear must not be concurrent.
 type window struct {
 	retention time.Duration
-	// maxSupersededBytes bounds the memory that only old roots keep alive.
+	// maxSupersededBytes bounds the memory that only old roots keep alive, unless spareBytes is higher.
 	maxSupersededBytes int64
-	current            atomic.Pointer[windowState]
+	// spareBytes is store.Store.GetSpareBytes, which the caller of publish updates.
+	spareBytes int64
+	current    atomic.Pointer[windowState]
 }
 
 // windowState is one immutable version of a window.
@@ -86,7 +88,7 @@ func newWindow(retention time.Duration, maxSupersededBytes int64) *window {
 func (w *window) publish(root *Root) {
 	roots := w.current.Load().roots
 	for len(roots) >= minWindowLength && (root.Header.Time().Sub(roots[0].Header.Time()) > w.retention ||
-		root.Snapshot.GetSupersededBytes()-roots[0].Snapshot.GetSupersededBytes() > w.maxSupersededBytes) {
+		root.Snapshot.GetSupersededBytes()-roots[0].Snapshot.GetSupersededBytes() > max(w.maxSupersededBytes, w.spareBytes)) {
 		roots = roots[1:]
 	}
 	// A new array lets the garbage collector free the dropped roots.

@@ -143,6 +143,15 @@ func (s *Store) prefersSparse() bool {
 // IsResident reports whether every leaf is in memory, so that a prefetch would read nothing.
 func (s *Store) IsResident() bool { return s.cache.isComplete.Load() }
 
+// GetSpareBytes returns the memory that old snapshots may retain without displacing a leaf: while every leaf is cached, half of
+// what the latest trees leave free. The other half is for commits and checkpoints.
+func (s *Store) GetSpareBytes() int64 {
+	if !s.IsResident() {
+		return 0
+	}
+	return max(s.cache.getMaxUsedBytes()-s.cache.getResidentBytes(), 0) / 2
+}
+
 // CanFitCommit reports whether the trees stay within Options.CacheBytes through another commit like the last ones.
 func (s *Store) CanFitCommit() bool {
 	return s.cache.memory.GetUsedBytes()+s.cache.commitBytes.Load() <= s.cache.getMaxUsedBytes()

@@ -92,3 +92,17 @@ func TestProofEndsOnlyWhenItsExpiredSnapshotBlocksCommits(t *testing.T) {
 	_, _, err = old.CopyValue("numbers", getNumberKey(numberCount-1))
 	requireNoError(t, err)
 }
+
+// TestKnownIssueEvictionsShortenTheRetentionOfHeights passes while evicted leaves count as memory of the older snapshots, which could
+// load them again. A replica drops its old heights by that count, so the cache misses of queries expire them without any write.
+func TestKnownIssueEvictionsShortenTheRetentionOfHeights(t *testing.T) {
+	store, _ := newGenerator(1).openNumbers(t, 64<<20)
+	requireNoError(t, store.Preload(t.Context()))
+	old := store.Latest()
+	requireNoError(t, evictLeaves(t.Context(), store, 0))
+	latest, err := store.NewBatch().Commit()
+	requireNoError(t, err)
+	if retainedBytes := latest.GetSupersededBytes() - old.GetSupersededBytes(); retainedBytes < numberCount*bodyBytes/2 {
+		t.Errorf("the old snapshot retains %d bytes, expected the evicted leaves; if the issue is fixed, invert this test", retainedBytes)
+	}
+}
