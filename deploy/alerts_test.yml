@@ -43,10 +43,12 @@ tests:
   - name: ProofjoinSlowCertification
     interval: 15s
     input_series:
-      - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-bad", instance="a", le="2.048"}', values: 0+970x40}
+      - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-bad", instance="a", le="2.048"}', values: 0+985x40}
+      - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-bad", instance="a", le="3"}', values: 0+985x40}
       - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-bad", instance="a", le="4.096"}', values: 0+1000x40}
       - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-bad", instance="a", le="+Inf"}', values: 0+1000x40}
-      - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-good", instance="a", le="2.048"}', values: 0+985x40}
+      - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-good", instance="a", le="2.048"}', values: 0+970x40}
+      - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-good", instance="a", le="3"}', values: 0+995x40}
       - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-good", instance="a", le="4.096"}', values: 0+1000x40}
       - {series: 'proofjoin_block_certification_seconds_bucket{job="proofjoin-good", instance="a", le="+Inf"}', values: 0+1000x40}
     alert_rule_test:

@@ -85,10 +85,10 @@ spec:
             httpGet: {path: /ready, port: admin}
             periodSeconds: 1
             failureThreshold: 2
-          # The setting memory defaults to three quarters of the limit.
+          # The setting memory defaults to half of the limit, and a replica stays below twice that setting.
           resources:
-            requests: {cpu: "2", memory: 4Gi}
-            limits: {memory: 4Gi}
+            requests: {cpu: "2", memory: 6Gi}
+            limits: {memory: 6Gi}
           securityContext: *restricted
           volumeMounts: *mounts
   volumeClaimTemplates:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -18,8 +19,11 @@ type metrics struct {
 
 func newMetrics(registerer prometheus.Registerer, r *Replica) *metrics {
 	factory := promauto.With(registerer)
+	// An alert compares a quantile with 3 s, which is exact only at the bound of a bucket.
+	buckets := append(prometheus.ExponentialBuckets(0.001, 2, 15), 3)
+	slices.Sort(buckets)
 	newHistogram := func(name, help string) prometheus.Histogram {
-		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.001, 2, 15)})
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})

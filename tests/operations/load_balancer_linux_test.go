@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"sync"
@@ -23,6 +24,14 @@ import (
 
 // startHAProxy runs deploy/haproxy.cfg before running, and returns its URL. A smaller cluster's replicas repeat.
 func startHAProxy(t *testing.T, running *cluster.Cluster, environment ...string) string {
+	var addresses []string
+	for _, process := range running.Replicas {
+		addresses = append(addresses, loadConfig(t, process).ClientListen)
+	}
+	return startHAProxyBefore(t, addresses, environment...)
+}
+
+func startHAProxyBefore(t *testing.T, addresses []string, environment ...string) string {
 	executable, err := exec.LookPath("haproxy")
 	if err != nil {
 		t.Skip("haproxy is not installed")
@@ -37,7 +46,7 @@ func startHAProxy(t *testing.T, running *cluster.Cluster, environment ...string)
 	balancer.ExtraFiles = []*os.File{socket}
 	balancer.Env = append([]string{"LISTEN_ADDRESS=fd@3"}, environment...)
 	for index := range 4 {
-		balancer.Env = append(balancer.Env, fmt.Sprintf("REPLICA_%d=%s", index, loadConfig(t, running.Replicas[index%len(running.Replicas)]).ClientListen))
+		balancer.Env = append(balancer.Env, fmt.Sprintf("REPLICA_%d=%s", index, addresses[index%len(addresses)]))
 	}
 	requireNoError(t, balancer.Start())
 	t.Cleanup(func() {
@@ -54,6 +63,28 @@ func newSourceClient(t *testing.T, host byte, usesHTTP2 bool) *http.Client {
 	transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
 	t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
+}
+
+func TestHAProxyKeepsAReplicaWhoseChecksOutlastTheirInterval(t *testing.T) {
+	t.Parallel()
+	var checkCount atomic.Int64
+	replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/ready" {
+			time.Sleep(400 * time.Millisecond)
+			checkCount.Add(1)
+		}
+	}))
+	t.Cleanup(replica.Close)
+	endpoint := startHAProxyBefore(t, []string{replica.Listener.Addr().String()})
+	clustertest.WaitUntil(t, "a request passes after four checks of each of the eight servers", func() error {
+		if count := checkCount.Load(); count < 32 {
+			return fmt.Errorf("there were %d checks", count)
+		}
+		if status := sendRequest(t, http.MethodGet, endpoint, nil).statusCode; status != http.StatusOK {
+			return fmt.Errorf("the status is %d", status)
+		}
+		return nil
+	})
 }
 
 func TestRollingRestartAndCrashBehindHAProxy(t *testing.T) {

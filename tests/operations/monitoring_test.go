@@ -37,6 +37,7 @@ func TestReplicaHasTheMetricsOfTheAlertsAndTheDashboard(t *testing.T) {
 	alerts, err := os.ReadFile("../../deploy/alerts.yml")
 	requireNoError(t, err)
 	requireContains(t, string(alerts), `code="`+api.Overloaded.String()+`"`)
+	requireContains(t, metrics, `proofjoin_block_certification_seconds_bucket{le="3"}`) // The threshold of ProofjoinSlowCertification.
 	dashboard, err := os.ReadFile("../../deploy/dashboard.json")
 	requireNoError(t, err)
 	requireNoError(t, json.Unmarshal(dashboard, new(any)))

@@ -24,7 +24,7 @@ const ConnectionBytes = 16 << 10
 // default, and replicas of one cluster may differ in any but BlockInterval.
 type Settings struct {
 	// Memory is the target size of the process. It bounds the caches and sets
-	// the garbage collector's limit. Default: three quarters of the machine's memory.
+	// the garbage collector's limit. Default: three quarters of the machine's memory, and at most half of a cgroup's limit.
 	Memory ByteSize `json:"memory,omitzero"`
 	// BlockInterval is the time between the blocks that this replica proposes
 	// as leader. The default depends on the number of replicas.
@@ -107,18 +107,18 @@ func (s Settings) GetCacheBytes() int64 {
 	return max(int64(s.Memory-baseBytes)-s.GetServerBytes()-s.GetKeyCacheBytes(), int64(s.Memory/8))
 }
 
-// GetDefaultMemory divides three quarters of this machine's memory, or of the container's limit, among
-// replicaCount replicas.
+// GetDefaultMemory divides the default for this machine, or for the process's cgroup, among replicaCount replicas.
 func GetDefaultMemory(replicaCount int) ByteSize {
 	const mebibyte = 1 << 20
-	return max(GetTotalMemory()/4*3/ByteSize(replicaCount)/mebibyte*mebibyte, MinMemory)
+	machineBytes, _ := memlimit.FromSystem() // Each is 0 after an error.
+	cgroupBytes, _ := memlimit.FromCgroup()
+	return max(computeDefaultMemory(ByteSize(machineBytes), ByteSize(cgroupBytes))/ByteSize(replicaCount)/mebibyte*mebibyte, MinMemory)
 }
 
-// GetTotalMemory returns the memory limit of the process's cgroup, or else the machine's memory. It is
-// 0 if neither is known.
-func GetTotalMemory() ByteSize {
-	total, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-	return ByteSize(total)
+// computeDefaultMemory returns three quarters of machineBytes, and at most half of cgroupBytes, because a replica may reach twice
+// Memory and is killed at that limit. An argument of 0 is unknown or unlimited.
+func computeDefaultMemory(machineBytes, cgroupBytes ByteSize) ByteSize {
+	return min(cmp.Or(machineBytes/4*3, cgroupBytes/2), cmp.Or(cgroupBytes/2, machineBytes/4*3))
 }
 
 // Validate reports the first setting that is out of range.
