@@ -97,6 +97,9 @@ func (s *Session) PlanSchemaChange(ctx context.Context, schemaJSON []byte) (Sche
 		return SchemaChange{}, err
 	}
 	next, err := current.Revise(proposed, clusterID, current.RevisionHeight+1)
+	if err == nil {
+		err = current.CheckNewEmbeddedRecords(next)
+	}
 	if err != nil {
 		return SchemaChange{}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}

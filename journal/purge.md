@@ -44,6 +44,9 @@ A restore adds its chunks concurrently, so those that finish before the schema's
 
 The design kept them in checkpoints, so a state sync that skips a takedown forced a purge of everything. They are in the state instead, in `$fingerprints`, at about 20 bytes for each. A purge then stores nothing, and after a crash the next finds the same records.
 
+`$fingerprints` is never pruned, and that is no leak of another order: a takedown also leaves a tombstone, which is permanent and holds the whole key. 100 takedowns of 90 keys left 100 fingerprints and 90 tombstones, 400 days of block time later.
+A purge scans only the keys above its last height. Pruning would be unsafe, because execution does not know the height of a stopped replica's last purge or of an archive's last snapshot.
+
 The deletion of an account still purges whole trees, because it covers documents that the account deleted earlier, whose keys are gone. Fingerprints of owners would need all likes to have one, and a rule for a changed owner field. Not built.
 
 ## Zeroing safely

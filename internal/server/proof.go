@@ -237,6 +237,7 @@ func (s *server) appendQueryProof(destination []byte, e *exchange, proven *read,
 	if err != nil {
 		return nil, err
 	}
+	plan = e.executor.GetPlan()
 	switch proven.cost = e.executor.GetCost(); {
 	case proven.cost > maxCost:
 		return nil, errLargeRead

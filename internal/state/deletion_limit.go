@@ -29,8 +29,12 @@ func CheckDeletionWork(previous, next *schema.Schema) error {
 			}
 		}
 		if workBytes := GetMaxDeletionBytes(c); workBytes > MaxDeletionBytes {
-			return fmt.Errorf("%w: deleting one document of %q can rewrite %d MiB, expected at most %d; lower pin_limit, max_bytes or max_items, "+
-				"or name fewer indexes in pins.indexes", schema.ErrInvalidSchema, c.Name, (workBytes-1)>>20+1, MaxDeletionBytes>>20)
+			advice := "lower pin_limit, max_bytes or max_items, or name fewer indexes in pins.indexes"
+			if setBytes := getMaxActivityBytes(c); setBytes > 0 {
+				advice = fmt.Sprintf("give fewer indexes activity_sets, which take %d MiB of that, %s", setBytes>>20, advice)
+			}
+			return fmt.Errorf("%w: deleting one document of %q can rewrite %d MiB, expected at most %d; %s",
+				schema.ErrInvalidSchema, c.Name, (workBytes-1)>>20+1, MaxDeletionBytes>>20, advice)
 		}
 	}
 	return nil
@@ -38,12 +42,7 @@ func CheckDeletionWork(previous, next *schema.Schema) error {
 
 // GetMaxDeletionBytes bounds the work of a write that deletes one document of c.
 func GetMaxDeletionBytes(c *schema.Collection) int {
-	workBytes := maxFixedWriteBytes + getMaxRewriteBytes(c)
-	for _, index := range c.Indexes {
-		if index.HasActivitySets {
-			workBytes += 2 * activity.MaxSetBytes
-		}
-	}
+	workBytes := maxFixedWriteBytes + getMaxRewriteBytes(c) + getMaxActivityBytes(c)
 	for _, p := range c.Pins {
 		// The next referrer of the document's target takes its position.
 		workBytes += countPaths(p) * getMaxPinChangeBytes(c)
@@ -56,6 +55,16 @@ func GetMaxDeletionBytes(c *schema.Collection) int {
 		workBytes += getMaxRewriteBytes(embedded.Collection)
 		for _, p := range embedded.Collection.PinnedBy {
 			workBytes += p.Limit * getMaxPinChangeBytes(p.Collection)
+		}
+	}
+	return workBytes
+}
+
+// getMaxActivityBytes bounds the work of removing a document of c from its activity sets.
+func getMaxActivityBytes(c *schema.Collection) (workBytes int) {
+	for _, index := range c.Indexes {
+		if index.HasActivitySets {
+			workBytes += 2 * activity.MaxSetBytes
 		}
 	}
 	return workBytes

@@ -185,3 +185,17 @@ func TestNewOwnerFieldWaitsAtADeletionAboveTheLimit(t *testing.T) {
 	}
 	f.checkRoot()
 }
+
+func TestDeletionLimitNamesActivitySets(t *testing.T) {
+	t.Parallel()
+	var definitions, indexes []string
+	for number := range 7 {
+		definitions = append(definitions, fmt.Sprintf(`{"name": "f%d", "type": "int"}`, number))
+		indexes = append(indexes, fmt.Sprintf(`{"name": "i%d", "fields": ["f%[1]d", "time"], "activity_sets": true}`, number))
+	}
+	err := state.CheckDeletionWork(nil, schematest.Parse(t, fmt.Sprintf(`{"version": 1, "collections": [{"name": "c", "primary_key": ["id"], "indexes": [%s],
+		"fields": [{"name": "id", "type": "int"}, {"name": "time", "type": "timestamp", "block_time": true}, %s]}]}`, strings.Join(indexes, ","), strings.Join(definitions, ","))))
+	if expected := "activity_sets, which take 140 MiB"; err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the error is %v, expected one with %q", err, expected)
+	}
+}

@@ -147,7 +147,14 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 		body = nil
 		c.SetPeriodValues(values)
 	}
-	if err := c.CheckChangedValues(values, storedValues); err != nil {
+	err := c.CheckChangedValues(values, storedValues)
+	if err != nil && e.canOmitPeriodValues(d, operation.Kind) && len(c.AppendBody(nil, values)) > schema.MaxBodyBytes {
+		for _, field := range c.PeriodFields {
+			values[field.Number] = field.ReadBodyValue(d.current.body)
+		}
+		err = c.CheckChangedValues(values, storedValues)
+	}
+	if err != nil {
 		return &rejection{write.InvalidDocument, err}
 	}
 	if operation.Kind.IsPartial() {
@@ -187,6 +194,12 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 	previousBody := d.current.body
 	e.setBody(d, body, values)
 	return e.claimUniqueValues(d, previousBody)
+}
+
+// canOmitPeriodValues reports whether a write may leave the period fields of d as they are if the body has no room for them.
+// Only a document that predates such a field lacks it, and no index on that field can become unique meanwhile.
+func (e *execution) canOmitPeriodValues(d *document, kind write.Kind) bool {
+	return e.rules >= RulesVersion5 && len(d.collection.PeriodFields) > 0 && d.current.body != nil && kind != write.Import
 }
 
 // loadTombstone returns the tombstone of the primary key of d, which may be absent.

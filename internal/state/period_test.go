@@ -128,3 +128,22 @@ func TestUniquenessCheckFailsWhileADocumentLacksItsPeriodField(t *testing.T) {
 	f.expectStatus(write.UniqueViolation, "ann", f.newPut("posts", fields{"id": "c", "owner": "ann"}))
 	f.checkRoot()
 }
+
+func TestDocumentWithoutRoomForANewPeriodFieldCanBeUpdated(t *testing.T) {
+	t.Parallel()
+	const textField = `, {"name": "text", "type": "string", "max_bytes": 131072}`
+	f := newPeriodFixture(t, textField)
+	f.expectStatus(write.Applied, "ann", f.newPut("posts", fields{"id": "a", "owner": "ann", "score": 1, "text": strings.Repeat("x", schema.MaxBodyBytes-30)}))
+	fullText := strings.Repeat("x", 2*schema.MaxBodyBytes-30-len(f.readBody("posts", "a")))
+	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "a", "text": fullText}))
+	f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(periodSchemaFormat, "", textField+dayField)))
+	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "a", "score": 2}))
+	if stored := f.readFields("posts", "a"); stored["score"] != int64(2) || stored["day"] != nil {
+		t.Errorf("score is %v and day is %v, expected 2 and none", stored["score"], stored["day"])
+	}
+	f.expectStatus(write.InvalidDocument, "ann", f.newPut("posts", fields{"id": "b", "owner": "ann", "score": 1, "text": fullText}))
+	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "a", "text": "short"}))
+	f.checkDay("a", "2027-01-01")
+	f.expectStatus(write.InvalidDocument, "ann", f.newUpdate("posts", fields{"id": "a", "text": fullText}))
+	f.checkRoot()
+}

@@ -48,6 +48,11 @@ func (e *execution) prepareSchemaChange(operation *write.Operation) (*catalog.Ca
 	if err != nil {
 		return nil, err
 	}
+	if e.rules >= RulesVersion5 {
+		if err := e.nextCatalog.CheckNewEmbeddedRecords(next); err != nil {
+			return nil, err
+		}
+	}
 	return next, CheckDeletionWork(e.nextCatalog.Declared, next.Declared)
 }
 

@@ -18,6 +18,7 @@ func generatePlanningVectors(t *testing.T) *vectorFile {
 	for _, collection := range []struct{ name, indexes string }{
 		{"ranked", byRank}, {"both", byRank + "," + byTopic}, {"unique", unique}, {"later_unique", `{"name":"by_rank","fields":["rank"]},` + unique},
 		{"swapped_key", `{"name":"by_l","fields":["topic","l"]}`}, {"after_key", `{"name":"by_key","fields":["topic","k","l","rank"]}`},
+		{"later_countable", byTopic + `,{"name":"counted","fields":["topic"],"countable":true}`},
 	} {
 		collections = append(collections, fmt.Sprintf(`{"name":%q,"primary_key":["k","l"],"indexes":[%s],"fields":[{"name":"k","type":"int"},`+
 			`{"name":"l","type":"int"},{"name":"topic","type":"int"},{"name":"rank","type":"int"}]}`, collection.name, collection.indexes))
@@ -25,6 +26,21 @@ func generatePlanningVectors(t *testing.T) *vectorFile {
 			records = append(records, schema.Record{Collection: collection.name, Fields: map[string]any{"k": k, "l": 3 - k, "topic": 0, "rank": 3 - k}})
 		}
 	}
+	// Only an embedded value counts the reviews of a shop, and an index counts its orders too.
+	const shopFields = `"primary_key":["id"],"fields":[{"name":"id","type":"int"},{"name":"shop","type":"int","references":"shops"}]`
+	collections = append(collections,
+		`{"name":"users","primary_key":["id"],"fields":[{"name":"id","type":"int"}],"embedded":[{"name":"shop","record":"shops"}]}`,
+		`{"name":"shops","primary_key":["id"],"fields":[{"name":"id","type":"int","references":"users"}],`+
+			`"embedded":[{"name":"review_count","count":"reviews","by":"shop"},{"name":"order_count","count":"orders","by":"shop"}]}`,
+		`{"name":"reviews",`+shopFields+`}`, `{"name":"orders",`+shopFields+`,"indexes":[{"name":"by_shop","fields":["shop"],"countable":true}]}`)
+	records = append(records, schema.Record{Collection: "shops", Fields: map[string]any{"id": 1}})
+	for id := 1; id <= 2; id++ {
+		records = append(records, schema.Record{Collection: "users", Fields: map[string]any{"id": id}},
+			schema.Record{Collection: "reviews", Fields: map[string]any{"id": id, "shop": 1}}, schema.Record{Collection: "orders", Fields: map[string]any{"id": id, "shop": id}})
+	}
+	const shop = `"join":[{"name":"shop","collection":"shops","where":[{"field":"id","parent":"id"}],"join":`
+	const reviewCount = `{"name":"reviews","collection":"reviews","where":[{"field":"shop","parent":"id"}],"count":true}`
+	orderCount := strings.ReplaceAll(reviewCount, "reviews", "orders")
 	parsed := must(schema.Parse([]byte(`{"version":1,"collections":[` + strings.Join(collections, ",") + `]}`)))
 	s := newCertifiedState(t, parsed, encodeRecords(parsed, records), 1)
 	const topic, rank = `"where":[{"field":"topic","value":0}]`, `"where":[{"field":"rank","value":2}]`
@@ -47,6 +63,11 @@ func generatePlanningVectors(t *testing.T) *vectorFile {
 		{"list by a unique index", "unique", rank + `,"one":false`, ""},
 		{"count by a unique index", "unique", rank + `,"count":true`, ""},
 		{"exclusion through a unique index", "ranked", `"exclude":[{"collection":"unique",` + rank + `,"join":[{"name":"j","collection":"both",` + topic + `}]}]`, ""},
+		{"exclusion through a later unique index", "ranked", `"exclude":[{"collection":"later_unique","where":[{"field":"rank","parent":"k"}],` +
+			`"join":[{"name":"j","collection":"both","where":[{"field":"k","parent":"k"},{"field":"l","value":1}]}]}]`, ""},
+		{"exclusion through a plain index", "ranked", `"exclude":[{"collection":"both",` + topic + `,"join":[{"name":"j","collection":"both",` + topic + `}]}]`, invalidRequest},
+		{"count with an index below an embedded record", "users", shop + `[` + orderCount + `]}]`, ""},
+		{"count without an index below an embedded record", "users", shop + `[` + orderCount + `,` + reviewCount + `]}]`, ""},
 		{"list before a unique index", "later_unique", rank, ""},
 		{"row by a later unique index", "later_unique", rank + `,"one":true`, ""},
 		{"row without a unique index", "both", topic + `,"one":true`, invalidRequest},
@@ -63,5 +84,8 @@ func generatePlanningVectors(t *testing.T) *vectorFile {
 			s.addQuery(test.name, input, encodeResponse(s.certify(), must(s.prove(call{Template: `{"collection":"ranked"}`}, 0))), test.class)
 		}
 	}
+	s.addHonestQuery("offset argument with a later countable index", call{Template: `{"collection":"later_countable",` + topic + `}`, Offset: 1})
+	s.addQuery("offset argument without a countable index", call{Template: `{"collection":"both",` + topic + `}`, Offset: 1},
+		encodeResponse(s.certify(), must(s.prove(call{Template: `{"collection":"ranked"}`}, 0))), invalidRequest)
 	return s.file
 }

@@ -118,6 +118,9 @@ func (e *Executor) Bind(plan *Plan, arguments, cursor []byte) error {
 	e.reset(plan)
 	page := plan.getPage()
 	err := e.decodeArguments(arguments)
+	if err == nil && e.pageOffset > 0 && plan.offsetPlan != nil {
+		return e.Bind(plan.offsetPlan, arguments, cursor)
+	}
 	if err == nil {
 		err = page.checkOffset(e.pageOffset, len(page.excludes) > 0)
 	}
@@ -137,6 +140,9 @@ func (e *Executor) Bind(plan *Plan, arguments, cursor []byte) error {
 	}
 	return nil
 }
+
+// GetPlan returns the plan that the last Bind selected for its arguments.
+func (e *Executor) GetPlan() *Plan { return e.plan }
 
 func (e *Executor) decodeArguments(arguments []byte) error {
 	reader, page := codec.NewReader(arguments), e.plan.getPage()

@@ -144,10 +144,10 @@ func (e *Executor) runQuery(plan *Plan, arguments, cursor []byte, reader trie.Re
 	e.reader = reader
 	// A top-level node runs once, for a parent row that exists and is never read.
 	parents := []row{{parts: [][]byte{}}}
-	if streaming, canStream := reader.(trie.StreamingReader); e.isProving && canStream && plan.joinSteps != nil {
+	if streaming, canStream := reader.(trie.StreamingReader); e.isProving && canStream && e.plan.joinSteps != nil {
 		return e.joinProver.prove(e, streaming, &parents[0])
 	}
-	for _, n := range plan.roots {
+	for _, n := range e.plan.roots {
 		if err := e.runNode(n, parents); err != nil {
 			return err
 		}

@@ -22,6 +22,19 @@ func (n *node) findEmbedded(conditions []*condition) *schema.Embedded {
 	return nil
 }
 
+// needsEmbeddedCount reports whether join, below record, is a count that only an embedded value of record's own entry answers.
+func (p planner) needsEmbeddedCount(record *node, join *Node) bool {
+	collection, err := p.schema.FindCollection(join.Collection)
+	// Planning a condition with a parent operand changes nothing in p.
+	if err != nil || !join.Count || len(join.Where) != 1 || join.Where[0].Parent == "" {
+		return false
+	}
+	count := &node{parent: &node{collection: record.collection}, collection: collection, isExclusion: record.isExclusion}
+	c, err := p.planCondition(count, join.Where[0])
+	p.bypass = true // A count is then embedded only if no index serves it.
+	return err == nil && p.planAccess(count, join, []*condition{c}) == nil && count.embedded != nil
+}
+
 // planJoinIndex decides which pins each lookup tries, which parts each node requests, and whose
 // rows a lookup reuses. A part is requested only if it replaces a read of another tree, so a proof
 // never grows by the join index.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
@@ -11,6 +12,8 @@ import (
 )
 
 const maxNodeCount = 64
+
+var errAmbiguousExclusion = errors.New("an exclusion with a join needs an equality on each field of the primary key or of a unique index")
 
 // Plan is a template that is resolved against one schema. It is immutable.
 type Plan struct {
@@ -23,6 +26,8 @@ type Plan struct {
 	joinSteps []*joinStep
 	// version1Error is nil if a client of query version 1, which takes the first index that covers a node, makes the same plan.
 	version1Error error
+	// offsetPlan, unless nil, replaces this plan if the arguments have an offset, which the page's index cannot serve.
+	offsetPlan *Plan
 }
 
 // operator is the way in which a node reads its index.
@@ -100,12 +105,24 @@ type planner struct {
 func NewPlan(s *schema.Schema, template []byte) (*Plan, error) {
 	var definition Template
 	file, err := strictjson.Decode(template, MaxTemplateBytes, &definition)
-	p := planner{&Plan{}, file, s, definition.BypassJoinIndex}
+	var plan *Plan
 	if err == nil {
-		err = p.planTemplate(&definition)
+		plan, err = buildPlan(s, file, &definition)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidQuery, err)
+	}
+	if page := plan.getPage(); page.isSingleRangeScan() && page.index.Kind == trie.Plain {
+		definition.Offset = 1                                // The arguments replace it.
+		plan.offsetPlan, _ = buildPlan(s, file, &definition) // Without this plan, Bind refuses an offset.
+	}
+	return plan, nil
+}
+
+func buildPlan(s *schema.Schema, file *strictjson.File, definition *Template) (*Plan, error) {
+	p := planner{&Plan{}, file, s, definition.BypassJoinIndex}
+	if err := p.planTemplate(definition); err != nil {
+		return nil, err
 	}
 	p.planJoinIndex()
 	for _, n := range p.roots {
@@ -184,6 +201,9 @@ func (p planner) planNode(n *node, definition *Node, path string) error {
 	if err := p.planAccess(n, definition, conditions); err != nil {
 		return p.file.Errorf(path, "%w", err)
 	}
+	if n.embedded != nil && slices.ContainsFunc(definition.Join, func(join Node) bool { return p.needsEmbeddedCount(n, &join) }) {
+		n.embedded = nil
+	}
 	if n.skippedIndexError != nil && p.version1Error == nil {
 		p.version1Error = p.file.Errorf(path, "%w", n.skippedIndexError)
 	}
@@ -245,16 +265,18 @@ func (p planner) planAccess(n *node, definition *Node, conditions []*condition) 
 		}
 	}
 	if n.isExclusion && hasChildren && n.operator == scanOperator && !n.isSingle {
-		return errors.New("an exclusion with a join needs an equality on each field of the primary key or of a unique index")
+		return errAmbiguousExclusion
 	}
 	return n.checkOffset(n.offset, hasExcludes)
 }
+
+func (n *node) isSingleRangeScan() bool { return n.operator == scanOperator && n.list == nil }
 
 func (n *node) checkOffset(offset uint64, hasExcludes bool) error {
 	switch {
 	case offset == 0:
 		return nil
-	case n.operator != scanOperator || n.list != nil || hasExcludes:
+	case !n.isSingleRangeScan() || hasExcludes:
 		return fmt.Errorf("offset is %d, but it applies only to a scan of one range without exclude", offset)
 	case n.index.Kind == trie.Plain:
 		return fmt.Errorf("offset is %d, which needs a countable index, but %q is not", offset, n.index.Tree)

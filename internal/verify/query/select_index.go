@@ -30,6 +30,8 @@ type demand struct {
 	needsKeyOrder bool
 	// needsOne means that the index must prove that at most one document matches.
 	needsOne bool
+	// isExclusion means that the node cannot state "one".
+	isExclusion bool
 }
 
 // selectIndex sets the first index that serves n. An index that a schema change appends therefore never changes an existing plan.
@@ -64,6 +66,9 @@ func (n *node) selectIndex(definition *Node, d *demand) error {
 // checkResult fails if index, which covers d, would give the result another order or type than the query asks for.
 func (d *demand) checkResult(index *schema.Index) error {
 	if d.needsOne && !d.matchesOneIn(index) {
+		if d.isExclusion {
+			return errAmbiguousExclusion
+		}
 		return fmt.Errorf(`"one" is true, but index %q is not unique in the fields of the equalities; set "one": false for a list, or add an index with %s`,
 			index.Tree, d.describeIndex())
 	}
@@ -110,6 +115,7 @@ func newDemand(n *node, definition *Node, conditions []*condition) (*demand, err
 		needsCounts:   n.operator == aggregateOperator || n.offset > 0,
 		needsKeyOrder: n.returnsRows() && definition.Index == "",
 		needsOne:      definition.One != nil && *definition.One,
+		isExclusion:   n.isExclusion,
 	}
 	for _, c := range conditions {
 		switch {
@@ -152,6 +158,7 @@ func newDemand(n *node, definition *Node, conditions []*condition) (*demand, err
 	case definition.One != nil && !d.needsOne && d.bindsPrimaryKey():
 		return nil, errors.New(`"one" is false, but an equality on the whole primary key gives a row or null; use op "in" for a list`)
 	}
+	d.needsOne = d.needsOne || n.isExclusion && len(definition.Join) > 0 && d.list == nil
 	var err error
 	if n.hasSum {
 		d.sum, err = n.collection.FindField(definition.Sum)
@@ -228,6 +235,13 @@ func (d *demand) isCoveredBy(index *schema.Index) bool {
 	return true
 }
 
+// IsCountIndex reports whether index serves a count whose only condition is an equality on field.
+// From rules version 5 on, a schema change depends on it, so its results must not change.
+func IsCountIndex(field *schema.Field, index *schema.Index) bool {
+	d := demand{equalities: []*condition{{target: field, op: Equal}}, needsCounts: true}
+	return !index.Backfilling && d.isCoveredBy(index)
+}
+
 // describeOrder returns the shortest order_by with which index, which covers d, serves it.
 func (d *demand) describeOrder(index *schema.Index) []byte {
 	extended := *d
@@ -249,12 +263,24 @@ func (d *demand) describeIndex() []byte {
 		Unique    bool     `json:"unique,omitempty"`
 		Countable bool     `json:"countable,omitempty"`
 		Sum       string   `json:"sum,omitempty"`
-	}{Fields: []string{}, Unique: d.needsOne && !d.bindsPrimaryKey(), Countable: d.needsCounts}
+		Sparse    *bool    `json:"sparse,omitempty"`
+	}{Unique: d.needsOne && !d.bindsPrimaryKey(), Countable: d.needsCounts}
 	for _, c := range d.equalities {
 		declaration.Fields = append(declaration.Fields, c.target.Name)
+		if c.op == Absent {
+			declaration.Sparse = new(false)
+		}
 	}
-	for _, field := range d.order {
+	for position, field := range d.order {
 		declaration.Fields = append(declaration.Fields, field.Name)
+		if isBounded := position == 0 && len(d.bounds) > 0; field.Optional && !isBounded {
+			declaration.Sparse = new(false)
+		}
+	}
+	if len(declaration.Fields) == 0 {
+		for _, field := range d.collection.PrimaryKey {
+			declaration.Fields = append(declaration.Fields, field.Name)
+		}
 	}
 	if d.sum != nil {
 		declaration.Sum = d.sum.Name

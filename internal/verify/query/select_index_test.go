@@ -91,3 +91,23 @@ func TestQueryDeterminesItsOrderAndResultType(t *testing.T) {
 		})
 	}
 }
+
+func TestErrorNamesAnIndexThatServesTheQuery(t *testing.T) {
+	const schemaFormat = `{"version":1,"collections":[{"name":"c","primary_key":["k"],"fields":[{"name":"k","type":"int"},` +
+		`{"name":"n","type":"int","min":0,"max":9},{"name":"o","type":"int","optional":true}],"indexes":[{"name":"s","fields":["o"],"sparse":true}%s]}]}`
+	for members, expected := range map[string]string{
+		`"count":true`:                          `{"fields":["k"],"countable":true}`,
+		`"sum":"n"`:                             `{"fields":["k"],"countable":true,"sum":"n"}`,
+		`"offset":1`:                            `{"fields":["k"],"countable":true}`,
+		`"where":[{"field":"o","op":"absent"}]`: `{"fields":["o"],"sparse":false}`,
+		`"order_by":["o"]`:                      `{"fields":["o"],"sparse":false}`,
+	} {
+		template := []byte(`{"collection":"c",` + members + `}`)
+		if _, err := query.NewPlan(must(schema.Parse(fmt.Appendf(nil, schemaFormat, ""))), template); err == nil || !strings.HasSuffix(err.Error(), expected) {
+			t.Errorf("%s has the error %v, expected one that names %s", template, err, expected)
+		}
+		if _, err := query.NewPlan(must(schema.Parse(fmt.Appendf(nil, schemaFormat, `,{"name":"added",`+expected[1:]))), template); err != nil {
+			t.Errorf("%s has the error %v with the index %s, expected none", template, err, expected)
+		}
+	}
+}

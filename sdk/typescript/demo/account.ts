@@ -19,14 +19,19 @@ export async function signIn(clusterId: string, errors: ErrorList): Promise<stri
   };
   for (;;) {
     try {
-      // The lock makes a second tab wait for the key of the first. A page from another host over HTTP has no locks.
-      return await (isSecureContext ? navigator.locks.request(storageKey, loadAccount) : loadAccount());
+      // The lock makes a second tab wait for the key of the first.
+      return await ((await canRequestLocks()) ? navigator.locks.request(storageKey, loadAccount) : loadAccount());
     } catch (error) {
       await new Promise<void>((resolve) => {
         errors.show("sign-up", "Sign-up failed.", error, { Retry: resolve });
       });
     }
   }
+}
+
+/** A page from another host over HTTP has no locks, and a browser that blocks site data denies them. */
+async function canRequestLocks(): Promise<boolean> {
+  return isSecureContext && (await navigator.locks.query().then(Boolean, () => false));
 }
 
 /** Returns undefined, and tells the visitor, if the browser blocks `localStorage` or it is full. */

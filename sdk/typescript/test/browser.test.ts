@@ -1,9 +1,12 @@
 // Drives the page of `proofjoin demo --serve`, and leaves screenshots in build/screenshots.
 import assert from "node:assert/strict";
+import { mkdir, mkdtemp, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
 import { after, test } from "node:test";
-import type { Locator, Page } from "playwright-core";
+import { chromium, type Locator, type Page } from "playwright-core";
 import { generateKey } from "../src/index.js";
-import { launchChromium, startProofjoin } from "./processes.js";
+import { findChromium, launchChromium, startProofjoin } from "./processes.js";
 
 const DESKTOP = { width: 1180, height: 800 };
 const PHONE = { width: 390, height: 844 };
@@ -317,6 +320,26 @@ test("without localStorage, the page says so and the account works", () =>
     await page.getByRole("alert").filter({ hasText: "cannot store your key" }).getByRole("button", { name: "Dismiss" }).click();
     await writePost(page, "Written without storage");
   }));
+
+test("in a browser that blocks site data, the page says so and the account works", async (context) => {
+  const BLOCK = 2;
+  const profile = await mkdtemp(join(tmpdir(), "proofjoin-profile-"));
+  await mkdir(join(profile, "Default"));
+  await writeFile(
+    join(profile, "Default", "Preferences"),
+    JSON.stringify({ profile: { default_content_setting_values: { cookies: BLOCK } } }),
+  );
+  const blockingBrowser = await chromium.launchPersistentContext(profile, { executablePath: findChromium() });
+  context.after(async () => {
+    await blockingBrowser.close();
+    await rm(profile, { recursive: true, maxRetries: 5 });
+  });
+  const page = await blockingBrowser.newPage();
+  await page.goto(demo.match);
+  await waitForAccount(page);
+  await page.getByRole("alert").filter({ hasText: "cannot store your key" }).getByRole("button", { name: "Dismiss" }).click();
+  await writePost(page, "Written without site data");
+});
 
 test("a new post never leaves a gap between the loaded pages", () =>
   usePage(DESKTOP, async (page) => {

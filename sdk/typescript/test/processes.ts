@@ -34,5 +34,9 @@ export async function startProofjoin(parameters: string[], readyPattern: RegExp)
 
 /** Launches the browser that the variable CHROMIUM names, or `chromium` from PATH. */
 export function launchChromium(): Promise<Browser> {
-  return chromium.launch({ executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim() });
+  return chromium.launch({ executablePath: findChromium() });
+}
+
+export function findChromium(): string {
+  return process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
 }

@@ -4,7 +4,15 @@ import type { Collection, Embedded, Field, Index, Pin, Schema } from "../verifie
 import type { PartMask } from "../verifier/tree.js";
 import { checkName, compileCondition, isScalar, type OperandScope, type ParameterType } from "./condition.js";
 import type { PlanNode, Predicate } from "./plan_node.js";
-import { bindsPrimaryKey, type Demand, findServingIndex, isCounted, isSingle, rejectMissingIndex } from "./select_index.js";
+import {
+  bindsPrimaryKey,
+  type Demand,
+  findServingIndex,
+  isCounted,
+  isSingle,
+  rejectAmbiguousExclusion,
+  rejectMissingIndex,
+} from "./select_index.js";
 import type { QueryNode, Template } from "./template.js";
 
 const DEFAULT_LIMIT = 100;
@@ -41,9 +49,7 @@ class Planner {
   compileNode(source: QueryNode, parent: PlanNode | undefined, isExclusion: boolean, path: string): PlanNode {
     const node = this.chooseAccess(source, parent, isExclusion, path);
     if (source.offset) checkOffset(node, path);
-    if (isExclusion && source.join && node.operator === "scan" && !node.isSingle) {
-      rejectRequest(`${path}: an exclusion with a join needs an equality on each field of the primary key or of a unique index`);
-    }
+    if (isExclusion && source.join && node.operator === "scan" && !node.isSingle) rejectAmbiguousExclusion(path);
     checkNames(source.join ?? [], `${path}.join`);
     node.exclusions = (source.exclude ?? []).map((child, index) => this.compileNode(child, node, true, `${path}.exclude[${index}]`));
     node.joins = (source.join ?? []).map((child, index) => this.compileNode(child, node, isExclusion, `${path}.join[${index}]`));
@@ -72,13 +78,17 @@ class Planner {
       rejectRequest(`${path}: an aggregate is no exclusion and has no in on an array`);
     if (source.scan_limit && !source.exclude) rejectRequest(`${path} has scan_limit without exclude`);
 
-    const demand: Demand = { source, collection, equalities, bounds, order, list, returnsRows: !isAggregate && !isExclusion };
+    const needsOne = Boolean(source.one) || (isExclusion && source.join !== undefined && !list);
+    const demand: Demand = { source, collection, equalities, bounds, order, list, returnsRows: !isAggregate && !isExclusion, needsOne };
     if (source.one && list) rejectRequest(`${path}: "one" is true, but op "in" can match several documents`);
     if (source.one === false && bindsPrimaryKey(demand)) {
       rejectRequest(`${path}: "one" is false, but an equality on the whole primary key gives a row or null; use op "in" for a list`);
     }
     const servingIndex = findServingIndex(demand);
-    const embedded = this.bypassesJoinIndex && servingIndex ? undefined : findEmbedded(source, collection, predicates, parent);
+    const prefersIndex = this.bypassesJoinIndex && servingIndex;
+    let embedded = prefersIndex || !parent || parent.embedded ? undefined : findEmbedded(source, collection, predicates, parent.collection);
+    if (embedded && source.join?.some((join, index) => this.needsEmbeddedCount(collection, join, `${path}.join[${index}]`)))
+      embedded = undefined;
     const index = embedded ? collection.indexes[0] : (servingIndex ?? rejectMissingIndex(demand, path));
     const coversKey = collection.primaryKey.every((keyField) => equalities.some(({ field }) => field === keyField));
     const isKeyAccess = index.isPrimary && coversKey && !isAggregate;
@@ -112,6 +122,17 @@ class Planner {
       filterParts: 0,
     };
   }
+
+  /** Reports whether the join `source` is a count that only an embedded value of `parent` answers. */
+  private needsEmbeddedCount(parent: Collection, source: QueryNode, path: string): boolean {
+    const [condition, ...otherConditions] = source.where ?? [];
+    if (!source.count || !condition?.parent || otherConditions.length > 0) return false;
+    const collection = this.schema.getCollection(source.collection);
+    const scope: OperandScope = { parent, siblings: this.siblings, parameters: this.parameters };
+    const equalities = [compileCondition(condition, collection, scope, `${path}.where[0]`)];
+    const demand: Demand = { source, collection, equalities, bounds: [], order: [], list: undefined, returnsRows: false, needsOne: false };
+    return findEmbedded(source, collection, equalities, parent) !== undefined && !findServingIndex(demand);
+  }
 }
 
 function checkNames(nodes: readonly QueryNode[], path: string): void {
@@ -139,18 +160,12 @@ export function checkOffset({ operator, index, list, source }: PlanNode, path: s
   }
 }
 
-function findEmbedded(
-  source: QueryNode,
-  collection: Collection,
-  predicates: Predicate[],
-  parent: PlanNode | undefined,
-): Embedded | undefined {
+function findEmbedded(source: QueryNode, collection: Collection, predicates: Predicate[], parent: Collection): Embedded | undefined {
   const [predicate] = predicates;
-  if (!parent || parent.embedded || parent.collection.primaryKey.length > 1 || predicates.length > 1 || predicate?.op !== "eq")
-    return undefined;
-  if (predicate.operand.kind !== "parent" || predicate.operand.field !== parent.collection.primaryKey[0]) return undefined;
+  if (parent.primaryKey.length > 1 || predicates.length > 1 || predicate?.op !== "eq") return undefined;
+  if (predicate.operand.kind !== "parent" || predicate.operand.field !== parent.primaryKey[0]) return undefined;
   if (["index", "order_by", "descending", "limit", "offset", "sum", "exclude"].some((key) => key in source)) return undefined;
-  return parent.collection.embedded.find(
+  return parent.embedded.find(
     ({ isCount, source: sourceName, by }) =>
       sourceName === collection.name &&
       isCount === Boolean(source.count) &&

@@ -6,6 +6,7 @@ import { Binding, type QueryArguments } from "./binding.js";
 import { IGNORES_OFFSET_CURSOR } from "./cursor.js";
 import { createPlan, type Plan } from "./plan.js";
 import type { Row } from "./result.js";
+import { isCounted } from "./select_index.js";
 import { checkCount, MAX_LIMIT, MAX_TEMPLATE_BYTES, normalizeScalar, normalizeTemplate, type Scalar, type Template } from "./template.js";
 
 const MAX_PARAMETER_COUNT = 256;
@@ -16,7 +17,7 @@ const QUERY_VERSION = 2;
 class CompiledTemplate {
   readonly template: Template;
   readonly bytes: Uint8Array;
-  private cached: { schema: Schema; plan: Plan } | undefined;
+  private cached: { schema: Schema; plan: Plan; offsetPlan?: Plan } | undefined;
 
   constructor(input: unknown) {
     this.template = normalizeTemplate(input);
@@ -24,9 +25,12 @@ class CompiledTemplate {
     checkTemplateLength(this.bytes.length);
   }
 
-  getPlan(schema: Schema): Plan {
+  getPlan(schema: Schema, hasOffset: boolean): Plan {
     if (this.cached?.schema !== schema) this.cached = { schema, plan: createPlan(schema, this.template) };
-    return this.cached.plan;
+    const { operator, index } = this.cached.plan.page;
+    if (!hasOffset || operator !== "scan" || isCounted(index)) return this.cached.plan;
+    // The arguments replace this offset, which only selects a countable index.
+    return (this.cached.offsetPlan ??= createPlan(schema, { ...this.template, offset: 1 }));
   }
 }
 
@@ -105,7 +109,7 @@ export class Query<Page = Row[]> {
 
   /** @internal Throws `invalid_request` unless the query is valid for `schema`. */
   createBinding(schema: Schema): Binding {
-    return new Binding(this.compiled.getPlan(schema), this.getArguments());
+    return new Binding(this.compiled.getPlan(schema, Boolean(this.input.offset)), this.getArguments());
   }
 
   /** An encoded offset of 0 means the template's, so only a cursor can replace that with 0. */

@@ -18,13 +18,15 @@ export interface Demand {
   readonly list: Predicate | undefined;
   /** The order and the type of the node's rows are part of the result. */
   readonly returnsRows: boolean;
+  /** The index must prove that at most one document matches. */
+  readonly needsOne: boolean;
 }
 
 export function findServingIndex(demand: Demand): Index | undefined {
   const needsKeyOrder = demand.returnsRows && !demand.source.index;
   return demand.collection.indexes.find(
     (index) =>
-      isCoveredBy(demand, index) && (!demand.source.one || matchesOne(demand, index)) && (!needsKeyOrder || hasKeyOrder(demand, index)),
+      isCoveredBy(demand, index) && (!demand.needsOne || matchesOne(demand, index)) && (!needsKeyOrder || hasKeyOrder(demand, index)),
   );
 }
 
@@ -94,14 +96,22 @@ function describeOrder(demand: Demand, index: Index): string {
   return JSON.stringify(order.map(({ name }) => name));
 }
 
+export function rejectAmbiguousExclusion(path: string): never {
+  return rejectRequest(`${path}: an exclusion with a join needs an equality on each field of the primary key or of a unique index`);
+}
+
 /** Throws the `invalid_request` of a demand that no index serves. */
 export function rejectMissingIndex(demand: Demand, path: string): never {
-  const { source, collection, equalities, order } = demand;
+  const { source, collection, equalities, bounds, order } = demand;
+  const fields = [...equalities.map(({ field }) => field), ...order];
+  const needsAbsentValues =
+    equalities.some(({ op }) => op === "absent") || order.slice(bounds.length > 0 ? 1 : 0).some(({ optional }) => optional);
   const needed = JSON.stringify({
-    fields: [...equalities.map(({ field }) => field), ...order].map(({ name }) => name),
-    unique: source.one && !bindsPrimaryKey(demand) ? true : undefined,
+    fields: (fields.length > 0 ? fields : collection.primaryKey).map(({ name }) => name),
+    unique: demand.needsOne && !bindsPrimaryKey(demand) ? true : undefined,
     countable: (source.count ?? source.offset) ? true : undefined,
     sum: source.sum,
+    sparse: needsAbsentValues ? false : undefined,
   });
   const covering = collection.indexes.find((index) => isCoveredBy(demand, index));
   if (covering && source.one) {
@@ -109,6 +119,7 @@ export function rejectMissingIndex(demand: Demand, path: string): never {
       `${path}: "one" is true, but index ${covering.tree} is not unique in the fields of the equalities; set "one": false for a list, or add the index ${needed}`,
     );
   }
+  if (covering && demand.needsOne) rejectAmbiguousExclusion(path);
   if (covering) {
     rejectRequest(
       `${path}: index ${covering.tree} sorts by columns that the query does not name; ` +
