@@ -129,14 +129,26 @@ func TestUniquenessCheckFailsWhileADocumentLacksItsPeriodField(t *testing.T) {
 	f.checkRoot()
 }
 
-func TestDocumentWithoutRoomForANewPeriodFieldCanBeUpdated(t *testing.T) {
-	t.Parallel()
+// newFullDocumentFixture stores the post "a", whose fullText gives it the largest body, and then adds a period field.
+func newFullDocumentFixture(t *testing.T) (f *fixture, fullText string) {
 	const textField = `, {"name": "text", "type": "string", "max_bytes": 131072}`
-	f := newPeriodFixture(t, textField)
+	f = newPeriodFixture(t, textField)
 	f.expectStatus(write.Applied, "ann", f.newPut("posts", fields{"id": "a", "owner": "ann", "score": 1, "text": strings.Repeat("x", schema.MaxBodyBytes-30)}))
-	fullText := strings.Repeat("x", 2*schema.MaxBodyBytes-30-len(f.readBody("posts", "a")))
+	fullText = strings.Repeat("x", 2*schema.MaxBodyBytes-30-len(f.readBody("posts", "a")))
 	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "a", "text": fullText}))
 	f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(periodSchemaFormat, "", textField+dayField)))
+	return f, fullText
+}
+
+func TestKnownIssueDocumentWithoutRoomForAPeriodFieldCannotBeImported(t *testing.T) {
+	t.Parallel()
+	f, _ := newFullDocumentFixture(t)
+	f.expectStatus(write.InvalidDocument, "admin", f.newImport("posts", f.readFields("posts", "a")))
+}
+
+func TestDocumentWithoutRoomForANewPeriodFieldCanBeUpdated(t *testing.T) {
+	t.Parallel()
+	f, fullText := newFullDocumentFixture(t)
 	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "a", "score": 2}))
 	if stored := f.readFields("posts", "a"); stored["score"] != int64(2) || stored["day"] != nil {
 		t.Errorf("score is %v and day is %v, expected 2 and none", stored["score"], stored["day"])

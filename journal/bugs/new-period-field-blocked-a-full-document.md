@@ -8,6 +8,6 @@
 
 **Fix.** From rules version 5, such a document keeps lacking the field until it has room. The uniqueness check already fails while a document lacks one. Refusing the schema change would exclude each collection whose limits allow 128 KiB, and those cannot be lowered.
 
-**Cost.** None. An import of that document, as from an export, is still refused for its size.
+**Cost.** None. An import of that document, as from an export, is still refused for its size, because the target may have a unique index on the field. `TestKnownIssueDocumentWithoutRoomForAPeriodFieldCannotBeImported` shows that.
 
 **Test.** `TestDocumentWithoutRoomForANewPeriodFieldCanBeUpdated`.
