@@ -317,7 +317,7 @@ func (c *Client) exchangeNewNonce(ctx context.Context) (uint64, error) {
 }
 
 func (c *Client) exchangeNonce(ctx context.Context) error {
-	_, err := c.call(ctx, failover.Request{Class: failover.Background, Path: api.NoncePath, Prepare: func() ([]byte, failover.Verifier) {
+	_, err := c.call(ctx, failover.Request{Class: failover.Background, Path: api.NoncePath, MeasuresTime: true, Prepare: func() ([]byte, failover.Verifier) {
 		var request api.NonceRequest
 		_, _ = rand.Read(request.Nonce[:]) // It never returns an error.
 		sent := c.readClock()

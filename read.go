@@ -45,6 +45,8 @@ type readScope struct {
 	isForWrite bool
 	// needsCatalog makes the request name no schema, so that the proof holds all of its leaf.
 	needsCatalog bool
+	// omitsCompact is for replicas that predate compact proofs. A minority's refusal does not set it, because the other proof can exceed a limit.
+	omitsCompact bool
 	// prefersNewest overrides Options.PreferVerifiedRoot, for a read that looks for changes.
 	prefersNewest bool
 	// changes, unless nil, is read in place of a query, under a root that has reached its position.
@@ -87,7 +89,8 @@ func (c *Client) runEncodedQuery(ctx context.Context, scope readScope, query *Qu
 	if c.schema.Load() == cached && !hasRefusalCode(err, api.BadRequest) {
 		return nil, err
 	}
-	// The replicas may have refused the query under the previous schema.
+	// The replicas may have refused the query under the previous schema, or for its flag.
+	scope.omitsCompact = c.schema.Load() == cached
 	if result, err = c.read(ctx, scope, &request); hasRefusalCode(err, api.BadRequest) {
 		refusal, _ := errors.AsType[*api.Refusal](err)
 		return nil, fmt.Errorf("%w: the replicas refuse a query that is valid under their schema, as those of an earlier version do, so upgrade the replicas first: %w",
@@ -127,17 +130,20 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	}
 	var page proofcache.Key
 	var base *delta.Base
-	if request.Root.AcceptsCompact = isCached; isCached {
+	// The uplink may be too slow for the fingerprints, so the hedge of a large request has none.
+	var isLargeRequestPending bool
+	acceptsDelta := isCached
+	if request.Root.AcceptsCompact = isCached && !scope.omitsCompact; isCached {
 		page = proofcache.NewKey(request)
 		base = c.proofs.FindBase(page)
 		watchClock := call.OnFailure
 		call.OnFailure = func(failure, worst *failover.Failure) {
-			// Fingerprints can collide or exceed the body limit of a proxy, and a replica that predates them or compact proofs refuses them.
-			isOversized := base != nil && hasRefusalCode(failure, api.TooLarge)
-			if failure.Kind == failover.Unmatched || isOversized || hasRefusalCode(failure, api.BadRequest) {
-				base, request.Root.AcceptsCompact = nil, false
+			// Fingerprints can collide or exceed the body limit of a proxy, and a replica that predates them refuses them.
+			if base != nil && (failure.Kind == failover.Unmatched || hasRefusalCode(failure, api.TooLarge) || hasRefusalCode(failure, api.BadRequest)) {
+				base, acceptsDelta = nil, false
 				c.proofs.Remove(page)
 			}
+			isLargeRequestPending = false
 			watchClock(failure, worst)
 		}
 	}
@@ -147,16 +153,21 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	// A full response would age or be overtaken again.
 	var isBaseOutdated, hasRefreshed bool
 	call.Prepare = func() ([]byte, failover.Verifier) {
-		if isBaseOutdated && request.Root.AcceptsCompact {
+		if isBaseOutdated && acceptsDelta {
 			base, isBaseOutdated, hasRefreshed = c.proofs.FindBase(page), false, true
 		}
-		attempt := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load(), base: base, isRefresh: hasRefreshed}
+		attempt := &readAttempt{client: c, scope: scope, request: *request, cached: c.schema.Load(), base: base, mayRefresh: acceptsDelta && !hasRefreshed}
 		if isCached {
 			attempt.page = &page
 		}
-		return attempt.encodeRequest(), func(response *failover.Response) (err error) {
+		if isLargeRequestPending {
+			attempt.base = nil
+		}
+		body := attempt.encodeRequest()
+		isLargeRequestPending = len(body) > failover.LargeBytes
+		return body, func(response *failover.Response) (err error) {
 			result, err = attempt.verify(ctx, response)
-			lastAttempt = attempt
+			lastAttempt, isLargeRequestPending = attempt, false
 			isBaseOutdated = isBaseOutdated || attempt.isProofCached
 			return err
 		}
@@ -222,8 +233,8 @@ type readAttempt struct {
 	requestBytes int
 	// page, unless nil, is the key under which the proof is cached.
 	page *proofcache.Key
-	// isRefresh means that base is an earlier answer of the same call.
-	isRefresh, isProofCached bool
+	// mayRefresh means that a retry would be the call's first delta of its own answer.
+	mayRefresh, isProofCached bool
 	// proof and heldParts are the expanded response, once it is verified.
 	proof     []byte
 	heldParts []trie.LongPart
@@ -351,7 +362,7 @@ func (a *readAttempt) verify(ctx context.Context, response *failover.Response) (
 	if a.page != nil && err == nil {
 		a.isProofCached = a.client.proofs.Add(*a.page, a.proof, a.heldParts, result.answer.SharesProofAcrossPages())
 	}
-	a.freshness.hasFasterRetry = a.isProofCached && a.request.Root.AcceptsCompact && !a.isRefresh && result.ResponseBytes > failover.LargeBytes
+	a.freshness.hasFasterRetry = a.isProofCached && a.mayRefresh && result.ResponseBytes > failover.LargeBytes
 	if err := a.acceptHeader(ctx, verified); err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func (h *http2Stream) writeContinue() {
 // buffer have room for it. It does not block.
 func (s *server) finishHTTP2Request(r *request) {
 	c, stream, response := r.connection, r.connection.http2Stream, &r.response
-	if r.releaseBody(); s.isDraining.Load() {
+	if r.releaseBody(); s.endsConnection(r) {
 		stream.parent.stop()
 	}
 	if stream.responseBytes = len(response.body); r.header.IsHead() {

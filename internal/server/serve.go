@@ -141,9 +141,15 @@ func (s *server) finishRequest(r *request, cause error) {
 	}
 }
 
+// endsConnection reports whether the client should reconnect after the response to r. A load balancer that assigns
+// connections leaves them at a replica that is not ready, and a browser cannot close its own.
+func (s *server) endsConnection(r *request) bool {
+	return s.isDraining.Load() || r.response.statusCode == http.StatusServiceUnavailable && s.replica.CheckReady() != nil
+}
+
 func (s *server) finishHTTP1Request(r *request) {
 	c := r.connection
-	isLast := r.hasUnreadInput || r.header.ConnectionClose() || s.isDraining.Load()
+	isLast := r.hasUnreadInput || r.header.ConnectionClose() || s.endsConnection(r)
 	if isLast {
 		r.response.addHeader("Connection", "close")
 	} else if !r.header.IsHTTP11() {

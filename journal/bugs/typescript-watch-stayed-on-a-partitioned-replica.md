@@ -8,6 +8,6 @@
 
 **Fix.** If a read has not advanced, the next one prefers the endpoint that answered the wait. The same script now takes 2.9 s.
 
-**Open.** `waitForAccountDeletion` and `waitForSchemaChange` poll without waits, so by the code they can still be late by the bound.
+`waitForAccountDeletion` and `waitForSchemaChange` had the same fault, because they polled without waits. They now wait as a watch does, so a lying replica can delay them by `maxWaitMs`.
 
-**Test.** "a watch leaves a replica whose root does not advance…" in cluster.test.ts.
+**Test.** "a watch leaves a replica whose root does not advance…" and "the waits for a deletion and for a schema change…" in cluster.test.ts.

@@ -10,7 +10,7 @@ type attempt struct {
 	target *endpoint
 	class  Class
 	route  uint32
-	// After transferDeadline, which leaves half of the call's remaining time, no transfer postpones a hedge.
+	// After transferDeadline, nothing that target sends postpones a hedge. See call.getTransferDeadline.
 	start, transferDeadline, endTime instant
 	// isPending means that the call still waits for the response.
 	isPending, holdsSlot, isProbe, isDeclinable bool
@@ -30,6 +30,8 @@ type attempt struct {
 
 func (a *attempt) hasFailedAs(kind Kind) bool { return a.failure != nil && a.failure.Kind == kind }
 
+func (a *attempt) isStale() bool { return a.hasFailedAs(Behind) || a.hasFailedAs(Outdated) }
+
 func (a *attempt) isLarge() bool { return a.requestBytes > LargeBytes }
 
 func (a *attempt) getUploadTime() time.Duration {
@@ -48,7 +50,7 @@ func (a *attempt) isAdvancing(now instant) bool {
 	return now < instant(a.progressTime.Load())+stallTimeout
 }
 
-// isTrickling reports whether the response has cost half of the call's time. If another one overtakes it, the link was not the cause.
+// isTrickling reports whether the response has outlasted its transfer deadline. If another one overtakes it, the link was not the cause.
 func (a *attempt) isTrickling(now instant) bool {
 	return a.isAdvancing(now) && now >= a.transferDeadline
 }

@@ -55,6 +55,9 @@ func (t *table) newCall(request *Request, now, deadline instant) *call {
 
 // advance returns an attempt that starts now, or else the time at which it should be called again.
 func (c *call) advance(now instant) (started *attempt, wakeTime instant) {
+	if c.reserved == nil && c.upload != nil && now >= c.upload.transferDeadline {
+		c.upload = nil // Nothing proves an acknowledgment.
+	}
 	switch {
 	case now >= c.deadline:
 		return nil, never
@@ -140,13 +143,26 @@ func (c *call) startAttempt(started *attempt, now instant) *attempt {
 		started.isDeclinable = c.mayBeDeclined(started.target, now)
 	}
 	started.class, started.start, started.isPending = c.class, now, true
-	started.transferDeadline = now + (c.deadline-now)/2
+	started.transferDeadline = c.getTransferDeadline(now)
 	started.isUpload, started.awaitedUpload = c.request.Upload != nil && c.upload == nil, c.upload
+	if c.request.MeasuresTime {
+		started.target.suspicionTime = now
+	}
 	if !started.isProbe {
 		c.hedgeBase = started
 	}
 	c.attempts, c.retryTime, c.isRetryPaid = append(c.attempts, started), never, false
 	return started
+}
+
+// getTransferDeadline returns until when a slow link may explain an attempt that starts now. A faulty endpoint can imitate
+// such a link, so all attempts together get at most three quarters of the timeout, and later ones only searchInterval.
+func (c *call) getTransferDeadline(now instant) instant {
+	limit := c.deadline - (c.deadline-c.start)/4
+	if c.request.MeasuresTime {
+		limit = c.start
+	}
+	return min(now+(c.deadline-now)/2, max(limit, now+searchInterval))
 }
 
 // setRequestBytes counts the first attempt of joined small writes as small. Those mostly come from a server with a fast
@@ -191,6 +207,9 @@ func (c *call) handleSuccess(accepted *attempt, now instant) {
 	if c.table.recordSuccess(accepted, now); c.class == Write {
 		c.table.overload.recordSuccess(now)
 	}
+	if c.request.MeasuresTime {
+		c.table.recordClockSource(accepted)
+	}
 	if c.request.MaxAttempts != 1 {
 		c.table.lanes[c.class].recordLatency(accepted.endTime - accepted.start)
 	}
@@ -216,6 +235,9 @@ func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Fa
 	if failure.Kind == Overloaded && c.class == Write {
 		c.table.overload.recordRefusal(failure, now)
 	}
+	if c.class == Read && failed.isStale() && slices.ContainsFunc(c.attempts, func(a *attempt) bool { return a != failed && a.isStale() }) {
+		c.table.suspectClockSource(now)
+	}
 	if failed.awaitedUpload == c.upload && failed.showsLostUpload() {
 		c.upload = nil
 	}
@@ -234,7 +256,10 @@ func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Fa
 	}
 	isExhausted := !c.hasAttemptsLeft() || !c.scheduleRetry(failure.Kind, now)
 	switch isOver := isExhausted && c.countPending() == 0; {
-	case failure.Kind == Refused && (isOver || c.isRefusalFinal(failure)):
+	case failure.Kind == Refused && c.fallsBack(failure):
+		c.demoteRefusers(now)
+		return failure
+	case failure.Kind == Refused && (isOver || c.isRefusalFinal()):
 		return failure
 	case isOver:
 		return c.getFinalFailure(now)
@@ -304,16 +329,28 @@ func (c *call) scheduleRetry(kind Kind, now instant) (isScheduled bool) {
 
 func (c *call) mayUseLoadBalancers() bool { return len(c.table.endpoints) < minRefusalCount }
 
-func (c *call) isRefusalFinal(refusal *Failure) bool {
+// fallsBack reports whether refusal is not the call's first, and the caller answers it with a smaller request.
+func (c *call) fallsBack(refusal *Failure) bool {
+	isEarlierRefusal := func(a *attempt) bool { return a.hasFailedAs(Refused) && a.failure != refusal }
+	return c.request.HasFallback != nil && c.request.HasFallback(refusal) && slices.ContainsFunc(c.attempts, isEarlierRefusal)
+}
+
+// demoteRefusers puts them last in the order of response times, so that other endpoints judge the smaller request.
+func (c *call) demoteRefusers(now instant) {
+	for _, failed := range c.attempts {
+		if failed.hasFailedAs(Refused) {
+			failed.target.responseTime = -now
+		}
+	}
+}
+
+func (c *call) isRefusalFinal() bool {
 	refusalCount, refusers := 0, map[*endpoint]bool{}
 	for _, failed := range c.attempts {
 		if failed.hasFailedAs(Refused) {
 			refusalCount++
 			refusers[failed.target] = true
 		}
-	}
-	if refusalCount > 1 && c.request.HasFallback != nil && c.request.HasFallback(refusal) {
-		return true
 	}
 	if refusalCount < minRefusalCount || c.mayUseLoadBalancers() && refusalCount < maxRefuserCount {
 		return false

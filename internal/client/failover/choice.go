@@ -25,11 +25,19 @@ func (c *call) chooseTarget(now instant) *endpoint {
 }
 
 // rank orders the endpoints for one call, lexicographically and the best first.
-type rank [7]int64
+type rank [9]int64
 
 func (c *call) rankEndpoint(target *endpoint, now instant) rank {
+	// The penalties of the others may be the effect of a late exchange, so they come second.
+	isFirstNonce := c.request.MeasuresTime && len(c.attempts) == 0
+	// Waits use up the honest endpoints, which would send each upload back to one that has dropped it.
+	hasHadUpload := func(a *attempt) bool {
+		return a.awaitedUpload != nil && a.awaitedUpload.target == target || a.isUpload && a.target == target && a.isUse(now)
+	}
 	return rank{
+		toInteger(c.upload == nil && slices.ContainsFunc(c.attempts, hasHadUpload)),
 		c.countUses(target, now),
+		toInteger(isFirstNonce) * int64(target.suspicionTime),
 		toInteger(!target.isHealthy(c.class, now)),
 		toInteger(!c.table.hasFreeSlot(target, c.class)),
 		int64(max(target.health[Read].avoidUntil, target.health[c.class].avoidUntil, now)),
@@ -51,17 +59,16 @@ func toInteger(condition bool) int64 {
 	return 0
 }
 
-// countUses counts the call's attempts at target, except the failures from which target has evidently recovered.
-// The call would otherwise try every dead endpoint before it returns to the only live one.
 func (c *call) countUses(target *endpoint, now instant) (useCount int64) {
 	for _, earlier := range c.attempts {
-		if earlier.target != target {
-			continue
-		}
-		isTransient := earlier.hasFailedAs(Unreachable) || earlier.hasFailedAs(Behind)
-		if hasRecovered := isTransient && target.responseTime > earlier.endTime && target.isHealthy(c.class, now); !hasRecovered {
-			useCount++
-		}
+		useCount += toInteger(earlier.target == target && earlier.isUse(now))
 	}
 	return useCount
+}
+
+// isUse is false for a failure from which the endpoint has evidently recovered. The call would otherwise try every dead
+// endpoint before it returns to the only live one.
+func (a *attempt) isUse(now instant) bool {
+	isTransient := a.hasFailedAs(Unreachable) || a.hasFailedAs(Behind)
+	return !isTransient || a.target.responseTime <= a.endTime || !a.target.isHealthy(a.class, now)
 }

@@ -15,7 +15,7 @@ func (c *call) hedge(now instant) (*attempt, instant) {
 	quietTime := c.attempts[slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.isPending })].getQuietTime()
 	hasSlot := c.table.hasFreeSlot(target, c.class)
 	switch {
-	case isDownloading, c.hedgeBase.isLarge() && c.countPending() >= maxLargeAttemptCount:
+	case isDownloading, c.hedgeBase.isLarge() && c.countCurrent() >= maxLargeAttemptCount:
 	case now < regularTime && c.isBeingSearched(target, now):
 	case now < freeTime && (!hasSlot || l.queue.Len() > 0 || !c.table.spendBudget()):
 		// While calls queue, an attempt is slow because of the load.
@@ -41,15 +41,25 @@ func (c *call) getHedgeTimes() (paidTime, regularTime, freeTime instant) {
 		return freeTime, freeTime, freeTime
 	}
 	delay := c.hedgeDelay
-	if base.target.responseTime == 0 {
+	if base.target.responseTime <= 0 {
 		// With TCP and TLS, the first request to an endpoint takes three round trips.
 		delay = max(delay, min(hedgeLatencyFactor*delay, minBlockHedgeDelay))
 	}
 	paidTime, freeTime = base.start+delay, base.start+max(delay, lossTimeout)
-	if maySearch := c.preferred == nil && c.countPending() < min(maxSearchWidth, len(c.table.endpoints)); maySearch {
+	if maySearch := c.preferred == nil && c.countCurrent() < min(maxSearchWidth, len(c.table.endpoints)); maySearch {
 		paidTime = min(paidTime, max(base.start, c.start+2*silenceTimeout)+searchInterval)
 	}
 	return paidTime, base.start + delay, freeTime
+}
+
+// countCurrent counts the pending attempts, except the waits for an upload that the call has given up.
+func (c *call) countCurrent() (currentCount int) {
+	for _, started := range c.attempts {
+		if started.isPending && started.awaitedUpload == c.upload {
+			currentCount++
+		}
+	}
+	return currentCount
 }
 
 // keepFurthestDownload reports whether a response is advancing. A hedge can start before the first byte of a response,

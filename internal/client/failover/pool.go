@@ -59,6 +59,8 @@ type Request struct {
 	Upload func() []byte
 	// MaxAttempts limits the attempts, unless it is 0. An acknowledged upload does not count.
 	MaxAttempts int
+	// MeasuresTime marks a nonce exchange. Its response is small, and the later it is, the older all roots look.
+	MeasuresTime bool
 	// Preferred, unless empty, is the only endpoint that is likely to have the answer. Every other
 	// attempt goes there, hedges start late, and no refusal is final until it has refused.
 	Preferred string

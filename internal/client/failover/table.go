@@ -38,6 +38,8 @@ type table struct {
 	lastRoute uint32
 	lanes     [classCount]lane
 	overload  writeOverload
+	// clockSource, unless nil, has answered the last nonce.
+	clockSource *endpoint
 }
 
 // writeOverload is the latest series of writes that were refused as overloaded. It belongs to the cluster, because the leader
@@ -82,9 +84,11 @@ type endpoint struct {
 	*address
 	// route stands for one replica behind the endpoint. A load balancer may hash it.
 	route uint32
-	// responseTime is that of the last response with status 200, verified or not.
+	// responseTime is that of the last response with status 200, verified or not. call.demoteRefusers makes it negative.
 	responseTime, busyUntil instant
-	health                  [classCount]health
+	// suspicionTime is when it last got a nonce or was suspected of delaying one, or 0 if it has answered one since.
+	suspicionTime instant
+	health        [classCount]health
 }
 
 // health is separate for each class, because a replica that is cut off or sheds writes still serves reads.
@@ -133,6 +137,20 @@ func (t *table) recordSuccess(accepted *attempt, now instant) {
 		h.failureCount = 0
 	}
 	l.newestAcceptedStart = max(l.newestAcceptedStart, accepted.start)
+}
+
+// recordClockSource keeps a suspicion that has arisen during the exchange.
+func (t *table) recordClockSource(accepted *attempt) {
+	if t.clockSource = accepted.target; accepted.target.suspicionTime <= accepted.start {
+		accepted.target.suspicionTime = 0
+	}
+}
+
+// suspectClockSource sends the next nonce elsewhere. A late exchange makes the roots of all other endpoints look stale.
+func (t *table) suspectClockSource(now instant) {
+	if t.clockSource != nil {
+		t.clockSource.suspicionTime = now
+	}
 }
 
 func (l *lane) recordLatency(latency time.Duration) {

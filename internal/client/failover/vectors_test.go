@@ -38,8 +38,8 @@ type vector struct {
 	} `json:"options"`
 	Rules    []*scriptRule   `json:"rules"`
 	Calls    []*scriptedCall `json:"calls"`
-	Attempts []*attemptTrace `json:"attempts"`
-	Outcomes []outcome       `json:"outcomes"`
+	Attempts []*attemptTrace `json:"attempts,omitempty"`
+	Outcomes []outcome       `json:"outcomes,omitempty"`
 }
 
 type scriptRule struct {
@@ -53,7 +53,10 @@ type scriptRule struct {
 	DelayMS    int    `json:"delay_ms,omitempty"`
 	ChunkCount int    `json:"chunk_count,omitempty"`
 	ChunkMS    int    `json:"chunk_ms,omitempty"`
-	matchCount int
+	// Forwards means that the cluster gets the upload. A rule with AfterForward matches only after such a one has.
+	Forwards     bool `json:"forwards,omitempty"`
+	AfterForward bool `json:"after_forward,omitempty"`
+	matchCount   int
 }
 
 type scriptedCall struct {
@@ -62,6 +65,8 @@ type scriptedCall struct {
 	RequestBytes int    `json:"request_bytes,omitempty"`
 	UploadBytes  int    `json:"upload_bytes,omitempty"`
 	Preferred    *int   `json:"preferred,omitempty"`
+	MeasuresTime bool   `json:"measures_time,omitempty"`
+	HasFallback  bool   `json:"has_fallback,omitempty"`
 }
 
 type attemptTrace struct {
@@ -94,10 +99,11 @@ func toDuration(milliseconds int) time.Duration {
 
 // scriptedNetwork answers by the rules of a vector, and records the attempts there. A request's first byte is its call's index.
 type scriptedNetwork struct {
-	vector *vector
-	origin time.Time
-	mutex  sync.Mutex
-	routes []string
+	vector       *vector
+	origin       time.Time
+	mutex        sync.Mutex
+	routes       []string
+	hasForwarded bool
 }
 
 func (n *scriptedNetwork) readClock() int { return int(time.Since(n.origin).Milliseconds()) }
@@ -122,7 +128,7 @@ func (n *scriptedNetwork) recordAttempt(request *http.Request) (*attemptTrace, *
 		IsUpload: request.URL.Path == api.SubmitPath, IsDeclinable: request.URL.Query().Has(api.DeclinableParameter),
 	}
 	n.vector.Attempts = append(n.vector.Attempts, trace)
-	rule := n.vector.Rules[slices.IndexFunc(n.vector.Rules, func(r *scriptRule) bool { return r.matches(trace) })]
+	rule := n.vector.Rules[slices.IndexFunc(n.vector.Rules, func(r *scriptRule) bool { return r.matches(trace) && (!r.AfterForward || n.hasForwarded) })]
 	rule.matchCount++
 	return trace, rule
 }
@@ -145,6 +151,9 @@ func (n *scriptedNetwork) RoundTrip(request *http.Request) (*http.Response, erro
 	if err := sleep(delay); err != nil || rule.Reply == "network_error" {
 		return nil, cmp.Or(err, errors.New("connection refused"))
 	}
+	n.mutex.Lock()
+	n.hasForwarded = n.hasForwarded || rule.Forwards
+	n.mutex.Unlock()
 	if code, isRefusal := refusalsByName[rule.Reply]; isRefusal {
 		return &http.Response{StatusCode: code.HTTPStatus(), Body: io.NopCloser(bytes.NewReader((&api.Refusal{Code: code}).Append(nil)))}, nil
 	}
@@ -164,11 +173,14 @@ func verifyScriptedReply(response *failover.Response) error {
 
 func (c *scriptedCall) newRequest(index int) failover.Request {
 	encode := func(byteCount int) []byte { return bytes.Repeat([]byte{byte(index)}, byteCount) }
-	request := failover.Request{Class: classesByName[c.Class], Path: api.QueryPath, Prepare: func() ([]byte, failover.Verifier) {
+	request := failover.Request{Class: classesByName[c.Class], Path: api.QueryPath, MeasuresTime: c.MeasuresTime, Prepare: func() ([]byte, failover.Verifier) {
 		return encode(cmp.Or(c.RequestBytes, 100)), verifyScriptedReply
 	}}
 	if c.UploadBytes > 0 {
 		request.Upload = func() []byte { return encode(c.UploadBytes) }
+	}
+	if c.HasFallback {
+		request.HasFallback = func(error) bool { return true }
 	}
 	if c.Preferred != nil {
 		request.Preferred = fmt.Sprint("http://r", *c.Preferred)

@@ -21,6 +21,7 @@ import {
   IndexNotReadyError,
   type Key,
   type Operation,
+  parameter,
   parent,
   parseKey,
   type Row,
@@ -350,6 +351,66 @@ test("a replica that trickles a nonce response does not postpone the hedge", asy
   assert.ok(hasTrickled);
 });
 
+test("a new client sends its nonce before its reads, behind which a browser would queue it", async () => {
+  const paths: string[] = [];
+  const recordPath: Fetch = (url, init) => {
+    paths.push(new URL(url).pathname);
+    return fetch(url, init);
+  };
+  const session = openClient({ fetch: recordPath, timeoutMs: 60_000 }).createSession();
+  await Promise.all(Array.from({ length: 10 }, () => session.query(selectProfile("nobody"))));
+  assert.equal(paths[0], "/v1/nonce");
+});
+
+test("in a browser, the watches beyond four poll, so that calls find a connection", async (context) => {
+  Reflect.set(globalThis, "importScripts", undefined);
+  context.after(() => Reflect.deleteProperty(globalThis, "importScripts"));
+  let waitCount = 0;
+  const holdWaits: Fetch = (url, init) => (url.includes("/v1/wait") ? new Promise(() => waitCount++) : fetch(url, init));
+  const client = openClient({ fetch: holdWaits, maxWaitMs: 30_000, timeoutMs: 60_000 });
+  const watches = Array.from({ length: 6 }, () => client.createSession().watch(selectProfile("polled")));
+  await Promise.all(watches.map((answers) => answers.next()));
+  const changes = watches.map((answers) => answers.next());
+  const endings = Promise.allSettled(changes);
+  await adminSession.write(admin, [putProfile("polled", "Polled", "")]);
+  assert.equal((await Promise.race(changes)).value?.page?.name, "Polled");
+  assert.equal(waitCount, 4);
+  client.close();
+  await endings;
+});
+
+test("the hedge of a large refresh omits its fingerprints", async () => {
+  // With these arguments, the request is large only together with its fingerprints.
+  const owners = Array.from({ length: 700 }, (_, index) => `uplink${index}`.padEnd(18, "-"));
+  await adminSession.write(
+    admin,
+    owners.map((owner) => putProfile(owner, "Uplink", owner.repeat(10))),
+  );
+  let largeCount = 0;
+  const holdLargeRequests: Fetch = (url, init) => (init.body.length > 16_000 ? new Promise(() => largeCount++) : fetch(url, init));
+  const session = openClient({ fetch: holdLargeRequests, timeoutMs: 60_000 }).createSession();
+  const query = from("profiles").where("owner", "in", parameter("owners")).build().bind("owners", owners);
+  await session.query(query);
+  await session.query(query);
+  assert.ok(largeCount > 0);
+});
+
+test("only a final refusal turns compact proofs off", async () => {
+  for (const refusalLimit of [2, Infinity]) {
+    let [refusalCount, wasCompact] = [0, false];
+    const refuseCompact: Fetch = (url, init) => {
+      if (!url.includes("/v1/query")) return fetch(url, init);
+      wasCompact = ((init.body[1] ?? 0) & 4) !== 0;
+      const isRefused = wasCompact && refusalCount++ < refusalLimit;
+      return isRefused ? Promise.resolve(new Response(Uint8Array.of(1, 1, 0), { status: 400 })) : fetch(url, init);
+    };
+    const session = openClient({ fetch: refuseCompact, timeoutMs: 60_000 }).createSession();
+    await session.fetchSchema();
+    await session.query(selectProfile("nobody"));
+    assert.equal(wasCompact, refusalLimit === 2);
+  }
+});
+
 test("BigInt.prototype.toJSON changes neither a saved session nor a literal", async (context) => {
   const session = openClient().createSession();
   await session.prepareWrite(admin, [putProfile("unsent", "Unsent", "")]);
@@ -456,6 +517,36 @@ test("a deleted account loses its documents and keeps its name", async () => {
   assert.ok((await session.deleteAccount(key, "leaver")) > height);
   await assert.rejects(session.write(key, [putProfile("leaver", "", "")]), { reason: "account_deleted" });
   await assert.rejects(createUser("leaver"), { reason: "account_exists" });
+});
+
+test("the waits for a deletion and for a schema change leave a replica whose root does not advance", async () => {
+  await createUser("stranded");
+  await addCollection("stranded", { rank: "int" });
+  await adminSession.write(admin, [{ kind: "put", collection: "stranded", fields: { id: 1, rank: 1 } }]);
+  /** Returns a session whose first endpoint stays at the height of the admin's last write, and refuses waits. */
+  const openStrandedSession = async () => {
+    let frozenBody = new ArrayBuffer(0);
+    const recordBody: Fetch = async (url, init) => {
+      const response = await fetch(url, init);
+      if (url.includes("/v1/query") && response.ok) frozenBody = await response.clone().arrayBuffer();
+      return response;
+    };
+    await openClient({ fetch: recordBody })
+      .getSnapshot(adminSession.height)
+      .query(from("$accounts").where("owner", "eq", "stranded").build());
+    const freezeFirstEndpoint: Fetch = (url, init) => {
+      if (url.startsWith(`${manifest.endpoints?.[0]}/v1/query`)) return Promise.resolve(new Response(frozenBody));
+      if (url.startsWith(`${manifest.endpoints?.[0]}/v1/wait`))
+        return Promise.resolve(new Response(Uint8Array.of(1, 4, 0), { status: 503 }));
+      return fetch(url, init);
+    };
+    return openClient({ fetch: freezeFirstEndpoint, endpointOrder: "listed", maxAgeMs: HOUR_MS }).createSession();
+  };
+  await adminSession.write(admin, [{ kind: "delete_account", owner: "stranded" }]);
+  await (await openStrandedSession()).waitForAccountDeletion("stranded", { signal: AbortSignal.timeout(30_000) });
+  const indexes = [{ name: "by_rank", fields: ["rank"], sparse: true }];
+  await changeCollections((collections) => Object.assign(collections.at(-1) ?? {}, { indexes }));
+  await (await openStrandedSession()).waitForSchemaChange({ signal: AbortSignal.timeout(30_000) });
 });
 
 test("a deleteAccount whose wait fails says that the account is deleted", async () => {

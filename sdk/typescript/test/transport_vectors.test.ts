@@ -1,7 +1,7 @@
 // Runs the scripted vectors of docs/spec/transport.md, which the Go SDK runs too.
 import assert from "node:assert/strict";
 import { readdirSync, readFileSync } from "node:fs";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { Deadline } from "../src/client/deadline.js";
 import { EndpointPool } from "../src/client/transport/pool.js";
 import { type Fetch, OutdatedError, PendingError, type RequestClass } from "../src/client/transport/request.js";
@@ -35,6 +35,8 @@ interface Rule {
   delay_ms?: number;
   chunk_count?: number;
   chunk_ms?: number;
+  forwards?: true;
+  after_forward?: true;
 }
 
 interface Trace {
@@ -48,9 +50,18 @@ interface Trace {
 }
 
 interface TransportVector {
+  description: string;
   options: { endpoint_count: number; active_endpoints?: number; max_in_flight?: number; max_attempts?: number; timeout_ms?: number };
   rules: Rule[];
-  calls: { start_ms: number; class?: RequestClass; request_bytes?: number; upload_bytes?: number; preferred?: number }[];
+  calls: {
+    start_ms: number;
+    class?: RequestClass;
+    request_bytes?: number;
+    upload_bytes?: number;
+    preferred?: number;
+    measures_time?: true;
+    has_fallback?: true;
+  }[];
   attempts: Trace[];
   outcomes: { end_ms: number; result: string }[];
 }
@@ -65,6 +76,7 @@ function isMatch(rule: Rule, trace: Trace): boolean {
 /** Answers by `rules`, and appends each request to `traces`. A request's first byte is its call's index. */
 function createScriptedFetch(rules: Rule[], traces: Trace[]): Fetch {
   const routes: (string | null)[] = [];
+  let hasForwarded = false;
   return async (url, { body, signal }) => {
     const { hostname, pathname, searchParams } = new URL(url);
     if (!routes.includes(searchParams.get("route"))) routes.push(searchParams.get("route"));
@@ -77,7 +89,9 @@ function createScriptedFetch(rules: Rule[], traces: Trace[]): Fetch {
       ...(searchParams.has("declinable") && { declinable: true }),
     };
     traces.push(trace);
-    const rule = rules.find((candidate) => isMatch(candidate, trace)) ?? assert.fail(`no rule matches ${url}`);
+    const rule =
+      rules.find((candidate) => isMatch(candidate, trace) && (hasForwarded || !candidate.after_forward)) ??
+      assert.fail(`no rule matches ${url}`);
     if (rule.count) rule.count--;
     const sleep = (durationMs = 0) =>
       new Promise((resolve, reject) => {
@@ -93,6 +107,7 @@ function createScriptedFetch(rules: Rule[], traces: Trace[]): Fetch {
       });
     await sleep(rule.reply === "silence" ? Infinity : rule.delay_ms);
     if (rule.reply === "network_error") throw new Error("connection refused");
+    hasForwarded ||= Boolean(rule.forwards);
     const [code, status = 200] = REFUSALS[rule.reply] ?? [];
     const ending = [code ? Uint8Array.of(1, code, 0) : Buffer.from(rule.reply)];
     let chunkCount = rule.chunk_count ?? 0;
@@ -112,35 +127,55 @@ function nameFailure(error: ProofjoinError): string {
   return name ?? { unavailable: "unreachable", stale_root: "behind" }[error.code as string] ?? "refused";
 }
 
+async function runVector(
+  context: TestContext,
+  { options, rules, calls }: TransportVector,
+): Promise<Pick<TransportVector, "attempts" | "outcomes">> {
+  const advanceTime = mockTime(context);
+  context.mock.method(Math, "random", () => 0);
+  const attempts: Trace[] = [];
+  const pool = new EndpointPool({
+    endpoints: Array.from({ length: options.endpoint_count }, (_, index) => `http://r${index}`),
+    activeEndpoints: options.active_endpoints ?? 4,
+    maxInFlight: options.max_in_flight ?? 64,
+    maxAttempts: options.max_attempts ?? Infinity,
+    minReadHedgeDelayMs: 30,
+    maxConnections: Infinity,
+    fetch: createScriptedFetch(rules, attempts),
+  });
+  const outcomes = calls.map(async (call, index) => {
+    await new Promise((resolve) => setTimeout(resolve, call.start_ms));
+    const encode = (byteCount = 100) => new Uint8Array(byteCount).fill(index);
+    const request = {
+      class: call.class ?? "read",
+      path: "/v1/query",
+      prepare: () => ({ body: encode(call.request_bytes), verify: verifyReply }),
+      upload: call.upload_bytes ? () => encode(call.upload_bytes) : undefined,
+      measuresTime: call.measures_time ?? false,
+      hasFallback: call.has_fallback ?? false,
+      preferredEndpoint: `http://r${call.preferred ?? ""}`,
+    };
+    const result = await pool.call(request, new Deadline(options.timeout_ms ?? 10_000, undefined)).catch(nameFailure);
+    return { end_ms: performance.now(), result };
+  });
+  await advanceTime(600_000);
+  return { attempts, outcomes: await Promise.all(outcomes) };
+}
+
 for (const name of readdirSync(DIRECTORY)) {
   test(`transport vector ${name}`, async (context) => {
-    const { options, rules, calls, ...expected } = JSON.parse(readFileSync(new URL(name, DIRECTORY), "utf8")) as TransportVector;
-    const advanceTime = mockTime(context);
-    context.mock.method(Math, "random", () => 0);
-    const attempts: Trace[] = [];
-    const pool = new EndpointPool({
-      endpoints: Array.from({ length: options.endpoint_count }, (_, index) => `http://r${index}`),
-      activeEndpoints: options.active_endpoints ?? 4,
-      maxInFlight: options.max_in_flight ?? 64,
-      maxAttempts: options.max_attempts ?? Infinity,
-      minReadHedgeDelayMs: 30,
-      maxConnections: Infinity,
-      fetch: createScriptedFetch(rules, attempts),
-    });
-    const outcomes = calls.map(async (call, index) => {
-      await new Promise((resolve) => setTimeout(resolve, call.start_ms));
-      const encode = (byteCount = 100) => new Uint8Array(byteCount).fill(index);
-      const request = {
-        class: call.class ?? "read",
-        path: "/v1/query",
-        prepare: () => ({ body: encode(call.request_bytes), verify: verifyReply }),
-        upload: call.upload_bytes ? () => encode(call.upload_bytes) : undefined,
-        preferredEndpoint: `http://r${call.preferred ?? ""}`,
-      };
-      const result = await pool.call(request, new Deadline(options.timeout_ms ?? 10_000, undefined)).catch(nameFailure);
-      return { end_ms: performance.now(), result };
-    });
-    await advanceTime(600_000);
-    assert.deepEqual({ attempts, outcomes: await Promise.all(outcomes) }, { attempts: expected.attempts, outcomes: expected.outcomes });
+    const vector = JSON.parse(readFileSync(new URL(name, DIRECTORY), "utf8")) as TransportVector;
+    assert.deepEqual(await runVector(context, vector), { attempts: vector.attempts, outcomes: vector.outcomes });
   });
+}
+
+for (const line of readFileSync(new URL("../transport_minorities.jsonl", DIRECTORY), "utf8").trim().split("\n")) {
+  for (const activeCount of [0, 4]) {
+    const vector = JSON.parse(line) as TransportVector;
+    vector.options.active_endpoints = activeCount;
+    test(`the minority of ${vector.description} fails no call with ${activeCount} active endpoints`, async (context) => {
+      const { attempts, outcomes } = await runVector(context, vector);
+      assert.equal(outcomes[0]?.result, "success", JSON.stringify(attempts));
+    });
+  }
 }

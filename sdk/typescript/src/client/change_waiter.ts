@@ -4,6 +4,7 @@ import { encodeWaitRequest } from "./api.js";
 import type { Connection } from "./connection.js";
 import { Deadline } from "./deadline.js";
 import type { CallOptions } from "./options.js";
+import type { Endpoint } from "./transport/table.js";
 
 /** How long a replica's answer may take beyond `maxWaitMs`. */
 const WAIT_MARGIN_MS = 2000;
@@ -13,6 +14,21 @@ const WAIT_MARGIN_MS = 2000;
  */
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
+/**
+ * A browser queues the requests to an endpoint beyond 6 connections of HTTP/1.1, or beyond the streams of its one connection
+ * of HTTP/2, which needs TLS and should allow at least 100. Waits leave a third of those to other calls, and the excess polls.
+ */
+const MAX_BROWSER_WAIT_COUNT = 4;
+const MAX_BROWSER_TLS_WAIT_COUNT = 64;
+
+/** Counts the waits of all clients, which share a browser's connections. */
+let openWaitCount = 0;
+
+function getMaxWaitCount(endpoints: readonly Endpoint[]): number {
+  // Pages, workers and React Native have one of these. Servers open any number of connections.
+  if (!("XMLHttpRequest" in globalThis || "importScripts" in globalThis)) return Infinity;
+  return endpoints.every(({ url }) => /^https:/i.test(url)) ? MAX_BROWSER_TLS_WAIT_COUNT : MAX_BROWSER_WAIT_COUNT;
+}
 
 /** Delays the repetitions of one read. What a replica says only decides when the next verified read starts. */
 export class ChangeWaiter {
@@ -40,16 +56,19 @@ export class ChangeWaiter {
 
   private async sendWait(height: number, deadline: Deadline): Promise<void> {
     const { pool, limits } = this.connection;
+    if (openWaitCount >= getMaxWaitCount(pool.endpoints)) return;
     const body = encodeWaitRequest(height, limits.maxWaitMs, this.query, this.collections);
     const attemptDeadline = new Deadline(limits.maxWaitMs + WAIT_MARGIN_MS, undefined);
     // A replica that is cut off repeats its last root, but it refuses a wait. The next read follows the endpoint that answers one.
     const prepare = () => ({ body, verify: () => Promise.resolve() });
     const call = pool.call({ class: "background", path: "/v1/wait", prepare, maxAttempts: 1 }, attemptDeadline);
+    openWaitCount++;
     try {
       await deadline.race(call);
     } catch (error) {
       if (!(error instanceof ProofjoinError)) throw error;
     } finally {
+      openWaitCount--;
       attemptDeadline.expire();
       attemptDeadline.dispose();
     }

@@ -230,7 +230,7 @@ export class ClockChecker {
       return { body: startRequest().writeBytes(nonce).finish(), verify };
     };
     return this.exchangeTask.start((deadline) =>
-      pool.call({ class: "background", path: "/v1/nonce", hasSmallResponse: true, prepare }, deadline),
+      pool.call({ class: "background", path: "/v1/nonce", measuresTime: true, prepare }, deadline),
     );
   }
 }

@@ -73,18 +73,21 @@ export class SharedTask {
 
   /** Joins the run in progress, or starts `run` `intervalMs` after a failure or `successIntervalMs` after a success. Resolves to its error, if any. */
   start(run: (deadline: Deadline) => Promise<void>): Promise<unknown> {
-    if (!this.current) this.startTime = performance.now();
-    // The interval can exceed the client's timeout, so it does not count toward that.
-    return (this.current ??= this.runWithDeadline(
-      (deadline) => deadline.race<undefined>(undefined, Math.max(0, this.notBefore - performance.now())),
-      false,
-    )
-      .then(() => this.runWithDeadline(run, true))
+    if (this.current) return this.current;
+    this.startTime = performance.now();
+    return (this.current = this.runAfter(this.notBefore - this.startTime, run)
       .catch((error: unknown) => error)
       .then((error) => {
         this.current = undefined;
         this.notBefore = performance.now() + (error ? this.intervalMs : this.successIntervalMs);
         return error;
       }));
+  }
+
+  /** Without a delay, `run` starts synchronously. A browser would otherwise queue a nonce behind all the reads that need it. */
+  private async runAfter(delayMs: number, run: (deadline: Deadline) => Promise<void>): Promise<void> {
+    // The delay can exceed the client's timeout, so it does not count toward that.
+    if (delayMs > 0) await this.runWithDeadline((deadline) => deadline.race<undefined>(undefined, delayMs), false);
+    await this.runWithDeadline(run, true);
   }
 }

@@ -124,12 +124,13 @@ export class QueryReader {
   }
 
   async proveAnswer<Page>(scope: ReadScope, query: Query<Page>, deadline: Deadline): Promise<ProvenAnswer<Page>> {
-    const run = async () => {
-      const read = await this.read(scope, query, deadline, (schema, proof) => {
-        const binding = query.createBinding(schema);
-        const answer = executeQuery(binding, proof);
-        return { answer, decoded: decodeAnswer(binding, answer) as DecodedAnswer<Page> };
-      });
+    const execute = (schema: Schema, proof: Proof) => {
+      const binding = query.createBinding(schema);
+      const answer = executeQuery(binding, proof);
+      return { answer, decoded: decodeAnswer(binding, answer) as DecodedAnswer<Page> };
+    };
+    const run = async (omitsCompact = false) => {
+      const read = await this.read(scope, query, deadline, execute, { omitsCompact });
       const { proof, value } = read;
       const result = { ...this.createResult({ ...read, value: value.decoded }), describeProof: () => describeProof(proof) };
       return { result, answer: value.answer };
@@ -144,8 +145,9 @@ export class QueryReader {
       await this.checkQuery(scope, query, deadline);
       if (this.cached?.schema === previous && !(error instanceof BadRequestError)) throw error;
     }
-    // The replicas may have refused the query under the previous schema.
-    return run().catch((error: unknown) => {
+    // The replicas may have refused the query under the previous schema, or predate compact proofs. A minority's refusal does
+    // not turn those off, because the other proof can exceed a limit.
+    return run(this.cached?.schema === previous).catch((error: unknown) => {
       if (!(error instanceof BadRequestError)) throw error;
       const message = "the replicas refuse a query that is valid under their schema, as those of an earlier version do";
       throw new ProofjoinError("upgrade_required", `${message}, so upgrade the replicas first: ${error.detail}`, { cause: error });
@@ -164,7 +166,7 @@ export class QueryReader {
   async readCatalog(scope: ReadScope, deadline: Deadline): Promise<Catalog> {
     const { value, proof } = await this.readSchema(scope, deadline);
     return isCatalogWithheld(proof)
-      ? (await this.read(scope, undefined, deadline, decodeCatalog, false)).value
+      ? (await this.read(scope, undefined, deadline, decodeCatalog, { namesSchema: false })).value
       : decodeCatalog(value, proof);
   }
 
@@ -203,7 +205,7 @@ export class QueryReader {
     subject: Query<unknown> | ChangeRequest | undefined,
     deadline: Deadline,
     execute: (schema: Schema, proof: Proof, height: number) => T,
-    namesSchema = true,
+    { namesSchema = true, omitsCompact = false } = {},
   ): Promise<VerifiedRead<T>> {
     const [query, changes] = subject instanceof Query ? [subject] : [undefined, subject];
     const { connection } = this;
@@ -217,9 +219,12 @@ export class QueryReader {
     const page = isFresh ? encoded : undefined;
     let nextBase = page && this.proofs.findBase(page);
     let isRefresh = false;
-    let acceptsCompact = page !== undefined;
+    let acceptsDelta = true;
+    const acceptsCompact = page !== undefined && !omitsCompact;
+    // The uplink may be too slow for the fingerprints, so the hedge of a large request has none.
+    let isLargeRequestPending = false;
     const prepare = () => {
-      const base = nextBase;
+      const base = isLargeRequestPending ? undefined : nextBase;
       const acceptedCount = isFresh ? scope.session.acceptedCount : undefined;
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = namesSchema ? (this.cached?.schema ?? this.expected) : undefined;
@@ -229,7 +234,9 @@ export class QueryReader {
       const request = changes
         ? encodeChangesRequest(root, named?.hash, changes)
         : encodeQueryRequest(root, named?.hash, encoded, base?.encodeFingerprints());
+      isLargeRequestPending = request.length > LARGE_BYTES;
       const verify = async (body: Uint8Array, endpoint: string) => {
+        isLargeRequestPending = false;
         const startTime = performance.now();
         const { header, encodedProof } = await connection.openResponse(body, known).catch((error: unknown) => {
           if (isFresh || !(error instanceof RetiredEpochError)) throw error;
@@ -253,7 +260,7 @@ export class QueryReader {
           throw new FinalError(error);
         }
         const verificationMs = performance.now() - startTime;
-        const isCached = page !== undefined && this.proofs.add(page, proof) && acceptsCompact;
+        const isCached = page !== undefined && this.proofs.add(page, proof) && acceptsDelta;
         const isRefreshable = isCached && body.length > LARGE_BYTES && !isRefresh;
         try {
           await this.acceptHeader(scope, root, freshness && { ...freshness, isRefreshable }, header, acceptedCount, deadline);
@@ -280,12 +287,13 @@ export class QueryReader {
     };
     const watchClock = connection.clockChecker.createWatcher();
     const onFailure = (error: ProofjoinError) => {
-      // Fingerprints can collide, and a replica that predates them or compact proofs refuses them.
-      if (page && (error instanceof UnmatchedError || error.code === "invalid_request")) {
+      // Fingerprints can collide, and a replica that predates them refuses them.
+      if (page && nextBase && (error instanceof UnmatchedError || error.code === "invalid_request")) {
         nextBase = undefined;
-        acceptsCompact = false;
+        acceptsDelta = false;
         this.proofs.remove(page);
       }
+      isLargeRequestPending = false;
       watchClock(error);
     };
     const options = isFresh

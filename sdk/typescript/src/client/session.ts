@@ -26,10 +26,6 @@ import type { FreshScope, HeightScope, ProvenAnswer, QueryResult } from "./reade
 import { encodeSession, type SessionState } from "./saved_session.js";
 import { createReceipt, type Receipt, type Services, SessionWriter } from "./writer.js";
 
-const DELETION_POLL_INTERVAL_MS = 250;
-const MIN_SCHEMA_POLL_INTERVAL_MS = 100;
-const MAX_SCHEMA_POLL_INTERVAL_MS = 2000;
-
 export interface SchemaWaitOptions extends CallOptions {
   /** The revision that the schema was edited from. The wait then reports only the checks of later changes, and of the last one. */
   readonly since?: string | undefined;
@@ -115,7 +111,9 @@ export class Session implements Querier {
     for (const writeId of this.writer.listUnresolvedSchemaWrites())
       await connection.runWithDeadline(options, (deadline) => this.writer.waitForResult(writeId, deadline), false);
     let minReportedHeight = sinceHeight + 1;
-    for (let intervalMs = MIN_SCHEMA_POLL_INTERVAL_MS; ; intervalMs = Math.min(2 * intervalMs, MAX_SCHEMA_POLL_INTERVAL_MS)) {
+    // Every wait ends when the schema's leaf changes, which holds the tasks.
+    const waiter = new ChangeWaiter(connection, undefined);
+    for (;;) {
       const catalog = await this.readCatalog(options, sinceHeight);
       // A file that changed nothing started no revision, and its checks are those of the last one.
       minReportedHeight = Math.min(minReportedHeight, catalog.revisionHeight);
@@ -124,7 +122,7 @@ export class Session implements Querier {
         if (violations.length > 0) throw new ProofjoinError("not_unique", violations.join("; "));
         return;
       }
-      await connection.runWithDeadline(options, (deadline) => deadline.race(undefined, intervalMs));
+      await waiter.waitForChange(this.state.height, false, options);
     }
   }
 
@@ -190,12 +188,13 @@ export class Session implements Querier {
   async waitForAccountDeletion(owner: string, { signal }: CallOptions = {}): Promise<number> {
     const options = { signal };
     const query = from("$accounts").where("owner", "eq", owner).build<Row | null>();
+    const waiter = new ChangeWaiter(this.services.connection, query.encode());
     for (;;) {
       const { page, height } = (await this.queryNewest(query, options)).result;
       const deletion = page?.["deletion"];
       if (deletion === "done") return height;
       if (deletion === undefined) rejectRequest(`account ${JSON.stringify(owner)} is not deleted at height ${height}`);
-      await this.services.connection.runWithDeadline(options, (deadline) => deadline.race(undefined, DELETION_POLL_INTERVAL_MS));
+      await waiter.waitForChange(height, false, options);
     }
   }
 

@@ -17,7 +17,7 @@ export type FailureKind = (typeof KINDS)[number] | "refused" | "declined";
 /** One HTTP request. It holds its slot until it is verified, has failed or is canceled. */
 export class Attempt {
   start = 0;
-  /** After this time, which leaves half of the call's remaining time, no transfer postpones a hedge. */
+  /** After this time, nothing that `target` sends postpones a hedge. */
   transferDeadline = 0;
   /** The presumed duration of a large request's upload, or 0. */
   uploadMs = 0;
@@ -47,6 +47,10 @@ export class Attempt {
   /** The time from which the attempt has transferred nothing. */
   get quietTime(): number {
     return Math.max(Math.min(this.start + this.uploadMs, this.transferDeadline), this.progressTime);
+  }
+
+  get isStale(): boolean {
+    return this.failureKind === "behind" || this.failureKind === "outdated";
   }
 
   isAdvancing(now: number): boolean {

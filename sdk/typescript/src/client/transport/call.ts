@@ -132,6 +132,7 @@ export class Call<T> {
   private advance(now: number): number {
     if (now >= this.deadline.endTime || this.isQueued || this.attempts.length >= this.maxAttempts) return Infinity;
     if (this.reserved) return this.startAttempt(this.reserved, now);
+    if (this.upload && now >= this.upload.transferDeadline) this.upload = undefined; // Nothing proves an acknowledgment.
     if (this.retryTime <= now) return this.startRetry(now);
     const [oldest] = this.pending;
     return Math.min(this.retryTime, oldest && this.hedgeBase ? this.startHedge(oldest, this.hedgeBase, now) : Infinity);
@@ -143,7 +144,8 @@ export class Call<T> {
       table.cursor++;
       attempt.isDeclinable = this.mayBeDeclined(attempt.target, now);
     }
-    Object.assign(attempt, { start: now, transferDeadline: (now + this.deadline.endTime) / 2, awaitedUpload: this.upload });
+    Object.assign(attempt, { start: now, transferDeadline: this.getTransferDeadline(now), awaitedUpload: this.upload });
+    if (request.measuresTime) attempt.target.suspicionTime = now;
     this.reserved = attempt; // If the next line throws, `close` frees the slot.
     const { body, verify } = request.upload && !this.upload ? { body: request.upload(), verify: undefined } : request.prepare();
     const isJoinedWrite = request.class === "write" && !request.upload && this.attempts.length === 0;
@@ -163,6 +165,16 @@ export class Call<T> {
     return now;
   }
 
+  /**
+   * Returns until when a slow link may explain an attempt that starts now. A faulty endpoint can imitate such a link, so all
+   * attempts together get at most three quarters of the timeout, and later ones only `SEARCH_INTERVAL_MS`.
+   */
+  private getTransferDeadline(now: number): number {
+    const { endTime } = this.deadline;
+    const limit = this.request.measuresTime ? this.start : (this.start + 3 * endTime) / 4;
+    return Math.min((now + endTime) / 2, Math.max(limit, now + SEARCH_INTERVAL_MS));
+  }
+
   /** Reports whether the call loses little if `target` refuses it as busy. A single endpoint may be a load balancer. */
   private mayBeDeclined(target: Endpoint, now: number): boolean {
     const { endpoints } = this.table;
@@ -178,7 +190,10 @@ export class Call<T> {
     if (request.startsAtLastResponder && attempts.length === 0) return findLeast(table.endpoints, ({ responseTime }) => [-responseTime]);
     const spreadsLoad = attempts.length === 0 && !request.upload && (request.class !== "background" || this.maxAttempts === 1);
     const getRank = (target: Endpoint) => [
-      this.countUses(target, now),
+      Number(request.upload !== undefined && !this.upload && this.hasHadUpload(target, now)),
+      this.listUses(target, now).length,
+      // The penalties of the others may be the effect of a late exchange, so they come second.
+      request.measuresTime && attempts.length === 0 ? target.suspicionTime : 0,
       Number(!target.isHealthy(request.class, now)),
       Number(!this.hasFreeSlot(target)),
       Math.max(target.health.read.avoidUntil, target.health[request.class].avoidUntil, now),
@@ -195,11 +210,17 @@ export class Call<T> {
   }
 
   /** A failure from which `target` has recovered is no use, or the call would try every dead endpoint before the only live one. */
-  private countUses(target: Endpoint, now: number): number {
+  private listUses(target: Endpoint, now: number): Attempt[] {
     const hasRecovered = ({ failureKind: kind, start, endTime }: Attempt) =>
       ((kind === "unreachable" && target.responseTime > endTime) || (kind === "behind" && target.responseTime >= start)) &&
       target.isHealthy(this.request.class, now);
-    return this.attempts.filter((earlier) => earlier.target === target && !hasRecovered(earlier)).length;
+    return this.attempts.filter((earlier) => earlier.target === target && !hasRecovered(earlier));
+  }
+
+  /** Waits use up the honest endpoints, which would send each upload back to one that has dropped it. */
+  private hasHadUpload(target: Endpoint, now: number): boolean {
+    const hasAcknowledged = this.attempts.some(({ awaitedUpload }) => awaitedUpload?.target === target);
+    return hasAcknowledged || this.listUses(target, now).some(({ awaitedUpload }) => !awaitedUpload);
   }
 
   /** Starts or queues the first attempt, or the one that follows a failure. */
@@ -230,11 +251,12 @@ export class Call<T> {
 
   private startHedge(oldest: Attempt, base: Attempt, now: number): number {
     const { table, request } = this;
-    const isDownloading = !request.hasSmallResponse && this.keepFurthestDownload(now);
-    const pendingCount = this.pending.length;
+    const isDownloading = this.keepFurthestDownload(now);
+    // The waits for an upload that the call has given up limit no hedge.
+    const pendingCount = this.pending.filter(({ awaitedUpload }) => awaitedUpload === this.upload).length;
     const { dueTime, regularTime, freeTime } = this.getHedgeTimes(base, pendingCount);
     const pollTime = now + POLL_INTERVAL_MS;
-    if (now < dueTime) return pendingCount === 1 ? dueTime : Math.min(dueTime, pollTime);
+    if (now < dueTime) return this.pending.length === 1 ? dueTime : Math.min(dueTime, pollTime);
     if (isDownloading || (base.uploadMs > 0 && pendingCount >= MAX_LARGE_ATTEMPT_COUNT)) return pollTime;
     const lane = table.lanes[request.class];
     const target = this.chooseTarget(now);
@@ -270,7 +292,8 @@ export class Call<T> {
     const advancing = this.pending.filter((attempt) => attempt.isAdvancing(now) && now < attempt.transferDeadline);
     for (const attempt of advancing.sort((left, right) => right.receivedBytes - left.receivedBytes).slice(1)) attempt.cancel();
     // Some platforms deliver a body only when it is complete.
-    const awaitsBody = ({ headerTime, receivedBytes }: Attempt) => receivedBytes === 0 && now < headerTime + SILENCE_TIMEOUT_MS;
+    const awaitsBody = ({ headerTime, receivedBytes, transferDeadline }: Attempt) =>
+      receivedBytes === 0 && now < Math.min(headerTime + SILENCE_TIMEOUT_MS, transferDeadline);
     return advancing.length > 0 || this.pending.some(awaitsBody);
   }
 
@@ -305,6 +328,7 @@ export class Call<T> {
     const now = performance.now();
     this.table.recordSuccess(accepted, this.maxAttempts !== 1);
     if (this.request.class === "write") this.table.overload.recordSuccess(now);
+    if (this.request.measuresTime) this.table.recordClockSource(accepted);
     for (const earlier of this.attempts.slice(0, this.attempts.indexOf(accepted))) {
       if (earlier.isPending && earlier.isAdvancing(now) && now >= earlier.transferDeadline) this.table.penalize(earlier, true);
       else if (earlier.isPending || (earlier.failureKind === "refused" && !this.preferred)) this.table.penalize(earlier);
@@ -323,6 +347,8 @@ export class Call<T> {
       this.request.class === "write" && (kind === "overloaded" || (kind === "pending" && now - failed.start < WRITE_WAIT_MS));
     if (kind !== "declined") this.recordFailure(failed, kind, error);
     if (kind === "overloaded" && this.request.class === "write") this.table.overload.recordRefusal(error, now);
+    if (this.request.class === "read" && failed.isStale && this.attempts.some((other) => other !== failed && other.isStale))
+      this.table.suspectClockSource(now);
     const showsLostUpload = kind === "pending" || (kind === "overloaded" && failed.target === this.upload?.target);
     if (failed.awaitedUpload === this.upload && showsLostUpload) this.upload = undefined;
     if (isFirstOutdated && hasAttemptsLeft) {
@@ -335,7 +361,11 @@ export class Call<T> {
     else this.table.penalize(failed, kind === "invalid" || kind === "incompatible");
     this.retryTime = hasAttemptsLeft ? now + this.takeRetryDelayMs(kind, now) : Infinity;
     const isOver = this.retryTime === Infinity && this.pending.length === 0;
-    if (kind === "refused" && (isOver || this.isRefusalFinal(error))) throw error;
+    const refusals = this.attempts.filter(({ failureKind }) => failureKind === "refused");
+    const fallsBack = kind === "refused" && refusals.length > 1 && this.request.hasFallback && error.code === "invalid_request";
+    // Other endpoints judge the smaller request.
+    if (fallsBack) for (const { target } of refusals) target.demote();
+    if (fallsBack || (kind === "refused" && (isOver || this.isRefusalFinal(refusals)))) throw error;
     if (isOver) throw this.getFinalError(this.worst?.error ?? error, now);
   }
 
@@ -370,7 +400,7 @@ export class Call<T> {
     }
     if (hedgeBase?.isPending && hedgeBase.uploadMs > 0) return Infinity;
     const next = this.chooseTarget(now);
-    const isUntried = this.countUses(next, now) === 0 || (kind === "refused" && this.mayUseLoadBalancers);
+    const isUntried = this.listUses(next, now).length === 0 || (kind === "refused" && this.mayUseLoadBalancers);
     const isPromising = isUntried && next.isHealthy(request.class, now) && attempts.length < MAX_REFUSER_COUNT;
     if (this.isShed(now)) {
       if (isPromising) return 0;
@@ -394,9 +424,7 @@ export class Call<T> {
     return this.takeBackoffMs(paysNow && this.table.options.activeEndpoints === 0 ? 4 : 2);
   }
 
-  private isRefusalFinal({ code }: ProofjoinError): boolean {
-    const refusals = this.attempts.filter(({ failureKind }) => failureKind === "refused");
-    if (refusals.length > 1 && this.request.hasFallback && code === "invalid_request") return true;
+  private isRefusalFinal(refusals: readonly Attempt[]): boolean {
     const refusers = new Set(refusals.map(({ target }) => target));
     if (refusals.length < (this.mayUseLoadBalancers ? MAX_REFUSER_COUNT : MIN_REFUSAL_COUNT)) return false;
     const hasSoleMember = refusals.some(({ target }) => target.url === this.table.soleMember);
@@ -410,7 +438,7 @@ export class Call<T> {
     if (this.isQueued) queue.splice(queue.indexOf(this), 1);
     this.reserved?.finish();
     // The next call must not start at the same endpoint, even if this one has ended before a hedge.
-    if (deadline.isExpired && pending[0] && request.class !== "background") pending[0].target.responseTime = -performance.now() - 2;
+    if (deadline.isExpired && pending[0] && request.class !== "background") pending[0].target.demote();
     // Only a penalty moves a client from an active endpoint, and that needs the attempt to stay silent after the timeout.
     const awaitsSilence = deadline.hasTimedOut && this.table.options.activeEndpoints > 0;
     for (const attempt of pending) {

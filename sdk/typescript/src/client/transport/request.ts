@@ -17,8 +17,8 @@ export interface PoolRequest<T> {
   prepare(): { body: Uint8Array; verify: (body: Uint8Array, endpoint: string) => Promise<T> };
   /** Returns a body for `/v1/submit`. The attempts of `prepare` then only wait for its results. */
   readonly upload?: (() => Uint8Array) | undefined;
-  /** The response is too small to compete with a hedge for the link, so its progress postpones none. */
-  readonly hasSmallResponse?: boolean;
+  /** Marks a nonce exchange. Its response is small, and the later it is, the older all roots look. */
+  readonly measuresTime?: boolean;
   readonly maxAttempts?: number;
   /** The caller answers `invalid_request` with a smaller request, so the second refusal is final, whichever endpoints sent the two. */
   readonly hasFallback?: boolean;

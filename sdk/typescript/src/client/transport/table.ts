@@ -62,6 +62,8 @@ export class Endpoint {
   /** When it last responded with status 200, verified or not. */
   responseTime = -1;
   busyUntil = 0;
+  /** When it last got a nonce or was suspected of delaying one, or -1 if it has answered one since. */
+  suspicionTime = -1;
   /** A replica that is cut off, or sheds writes, still serves reads. `failureTime` is -1 after a success. */
   readonly health = createForEachClass(() => ({ slotCount: 0, failureCount: 0, failureTime: -1, avoidUntil: 0 }));
 
@@ -70,6 +72,11 @@ export class Endpoint {
     /** Stands for one replica behind a load balancer that hashes it. */
     public route: number,
   ) {}
+
+  /** Puts it last in the order of response times. */
+  demote(): void {
+    this.responseTime = -performance.now() - 2;
+  }
 
   /** One attempt at a time tests an endpoint whose penalty has ended. A penalty for reads applies to all classes. */
   isHealthy(requestClass: RequestClass, now: number): boolean {
@@ -121,6 +128,8 @@ export class HealthTable {
     queue: [] as QueuedCall[],
     grantCount: 0,
   }));
+  /** The endpoint that has answered the last nonce. */
+  private clockSource: Endpoint | undefined;
   protected budget = MAX_BUDGET;
   private lastRoute = Math.floor(Math.random() * 2 ** 32);
 
@@ -162,6 +171,17 @@ export class HealthTable {
     const lane = this.lanes[requestClass];
     lane.newestAcceptedStart = Math.max(lane.newestAcceptedStart, start);
     if (isLatencySample) lane.latencyMs += (endTime - start - lane.latencyMs) / (lane.latencyMs === 0 ? 1 : LATENCY_WEIGHT);
+  }
+
+  /** Keeps a suspicion that has arisen during the exchange. */
+  recordClockSource({ target, start }: Attempt): void {
+    this.clockSource = target;
+    if (target.suspicionTime <= start) target.suspicionTime = -1;
+  }
+
+  /** Sends the next nonce elsewhere. A late exchange makes the roots of all other endpoints look stale. */
+  suspectClockSource(now: number): void {
+    if (this.clockSource) this.clockSource.suspicionTime = now;
   }
 
   getHedgeDelayMs(requestClass: RequestClass): number {
