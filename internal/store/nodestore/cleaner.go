@@ -30,7 +30,7 @@ type cleaner struct {
 	// isDamageWaiting means that one of those is damaged.
 	isDamageWaiting atomic.Bool
 	cleanedBytes    atomic.Int64
-	// freeBytes is the free space of the file system when the cleaner last looked for garbage.
+	// freeBytes is the free space of the file system when the cleaner last looked for garbage, less the unsaved leaves.
 	freeBytes atomic.Int64
 	// sweptCount is the number of stubs that all sweeps have passed.
 	sweptCount atomic.Int64
@@ -157,7 +157,7 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		return err
 	}
 	defer c.runLock.Release(1)
-	c.freeBytes.Store(c.store.segments.MeasureFreeBytes())
+	c.freeBytes.Store(max(c.store.segments.MeasureFreeBytes()-c.store.space.unsavedBytes.Load(), 0))
 	candidates := c.listCandidates()
 	if err := c.measureCoarseScales(ctx, candidates); err != nil {
 		return err

@@ -148,7 +148,6 @@ func TestCleanerKeepsTheFilesWithinASmallDisk(t *testing.T) {
 		putRandomValues(t, store, count, valueBytes, func(int) bool { return g.IntN(700) == 0 })
 		store.recycler.recycleExpired(0)
 		store.cleaner.releaseExpired()
-		requireNoError(t, evictLeaves(t.Context(), store, 0))
 		requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, store.cleaner.getMinGarbageBytes()))
 		if store.NeedsCheckpoint() {
 			requireNoError(t, store.Checkpoint(store.Latest(), nil))

@@ -198,13 +198,14 @@ func checkAccounting(t testing.TB, store *Store) {
 	store.ExpireBefore(latest)
 	store.recycler.recycleExpired(0)
 	var blocks nodetrie.BlockList
-	var indexBytes int64
+	var indexBytes, unsavedBytes int64
 	cachedCount := 0
 	leafBytes := map[uint32]int64{}
 	for _, tree := range latest.trees {
 		blocks.AddSubtree(tree.root.Load())
 		for _, stub := range listStubs(tree.root.Load()) {
 			indexBytes += getIndexBytes(stub)
+			unsavedBytes += getUnsavedBytes(stub)
 			if isListed := stub.CacheSlot != 0; isListed != isCached(stub) {
 				t.Fatalf("stub %x has CacheSlot %d, expected one exactly if it is cached", stub.GetLabel().Key, stub.CacheSlot)
 			} else if isListed {
@@ -226,6 +227,9 @@ func checkAccounting(t testing.TB, store *Store) {
 	}
 	if actual := store.cache.indexBytes.Load(); actual != indexBytes {
 		t.Fatalf("indexBytes is %d, expected %d", actual, indexBytes)
+	}
+	if actual := store.space.unsavedBytes.Load(); actual != unsavedBytes {
+		t.Fatalf("unsavedBytes is %d, expected %d", actual, unsavedBytes)
 	}
 	if table := &store.cache.leaves; len(table.slots)-len(table.freeIndexes) != cachedCount {
 		t.Fatalf("%d leaves are listed, expected the %d that are cached", len(table.slots)-len(table.freeIndexes), cachedCount)

@@ -193,7 +193,7 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 	if update.location != 0 && len(stub.GetDelta()) > 0 {
 		stub = c.replaceStub(tree, stub, update.location)
 	} else if update.location != 0 {
-		c.store.space.moveRecord(stub.GetLocation(), update.location, c.latest.version)
+		c.store.space.moveRecord(stub, update.location, c.latest.version)
 		stub.SetLocation(update.location)
 	}
 	// A leaf that was used after its selection may have been prefetched for the next commit.

@@ -18,6 +18,8 @@ import (
 type segmentTable struct {
 	// garbageBytes counts the records that replaced stubs have left dead, outside the segments that the cleaner has selected.
 	garbageBytes atomic.Int64
+	// unsavedBytes is the size, before compression, of the leaves of the latest trees that have no record.
+	unsavedBytes atomic.Int64
 
 	mutex sync.Mutex
 	// usages is indexed by segment number.
@@ -82,11 +84,20 @@ func (t *segmentTable) addLocked(location segment.Location, sign int64, version 
 	return length
 }
 
-// moveRecord counts target instead of source.
-func (t *segmentTable) moveRecord(source, target segment.Location, version uint32) {
+// getUnsavedBytes returns the share of stub in segmentTable.unsavedBytes.
+func getUnsavedBytes(stub *node.Stub) int64 {
+	if stub.GetLocation() != 0 {
+		return 0
+	}
+	return int64(stub.ByteCount)
+}
+
+// moveRecord counts target instead of the present location of stub.
+func (t *segmentTable) moveRecord(stub *node.Stub, target segment.Location, version uint32) {
+	t.unsavedBytes.Add(-getUnsavedBytes(stub))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.addLocked(source, -1, version)
+	t.addLocked(stub.GetLocation(), -1, version)
 	t.addLocked(target, 1, version)
 }
 
@@ -99,7 +110,7 @@ func getIndexBytes(stub *node.Stub) int64 {
 func (s *Store) accountStubs(added, removed []*node.Stub, version uint32) {
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	var indexGrowth, garbageBytes int64
+	var indexGrowth, unsavedGrowth, garbageBytes int64
 	var deltaGrowth int
 	for _, stub := range added {
 		// A stub with a delta has inherited its record.
@@ -107,14 +118,17 @@ func (s *Store) accountStubs(added, removed []*node.Stub, version uint32) {
 			garbageBytes -= length
 		}
 		indexGrowth += getIndexBytes(stub)
+		unsavedGrowth += getUnsavedBytes(stub)
 		deltaGrowth += len(stub.GetDelta())
 	}
 	for _, stub := range removed {
 		garbageBytes += s.space.addLocked(stub.GetLocation(), -1, version)
 		indexGrowth -= getIndexBytes(stub)
+		unsavedGrowth -= getUnsavedBytes(stub)
 		deltaGrowth -= len(stub.GetDelta())
 	}
 	s.space.garbageBytes.Add(max(garbageBytes, 0))
+	s.space.unsavedBytes.Add(unsavedGrowth)
 	s.cache.indexBytes.Add(indexGrowth)
 	s.cache.deltaBytes.Add(int64(deltaGrowth))
 	s.cache.stubCount.Add(int64(len(added) - len(removed)))
