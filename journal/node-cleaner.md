@@ -47,3 +47,14 @@ The ratio of 35% stays. With 220 B of leaves and about 20 of index log for each 
 
 - The cleaner reads live records by key, in batches, and not the selected segments in sequence. Sequential reads would need far fewer operations, and a search of the index for each record.
 - Each pass sweeps all stubs of the trees in its segments.
+
+## The ratio after the parity of the index
+
+With parity for the index, `TestWritesGrowTheDiskByAtMostHalf` exceeded its limit of 1.5 in some runs. Six runs of each:
+
+| Option | Peak over the loaded size | MiB written |
+|---|--:|--:|
+| Unchanged | 1.483 to 1.507 | 111 |
+| A checkpoint at half as many waiting bytes | 1.491 to 1.497 | 111 |
+| Passes of half the size | 1.468 to 1.489 | 114 |
+| **A ratio of 32%** | 1.456 to 1.475 | 116 |

@@ -44,7 +44,7 @@ type cleaner struct {
 
 // garbageRatio is the size of the dead records over that of the live ones, above which segments are cleaned. A lower ratio
 // saves disk space and costs writes; see journal/node-cleaner.md.
-const garbageRatio = 0.35
+const garbageRatio = 0.32
 
 // minGarbageRatio replaces garbageRatio on a full disk. It bounds the bytes that are copied for each one freed, at 20.
 const minGarbageRatio = 0.05
