@@ -18,7 +18,7 @@ Refusals returned after their requests had ended, so the gate started no limit, 
 
 **Choices.**
 
-- Small accounts bypass the window. If all writes waited for it, a paused leader or a lost acknowledgment would refuse ordinary writes. So very many accounts can still fill the link, until the leader refuses them and the gate closes.
+- Small accounts bypass the window. If all writes waited for it, a paused leader or a lost acknowledgment would refuse ordinary writes. Together they may send 4 MiB, for [another bug](stale-forwarded-writes-halted-commits.md).
 - The unit is a run of writes, not a request. A request may have 4 MiB and many accounts, so one small write of a second account would otherwise carry a flood past the window.
 - A marker acknowledges all before it, and is repeated while writes wait. A timeout in its place would keep adding to a link that is only slow.
 - My first version sent one marker for each release. The model's delay then grew by 256 KiB in each round, because a whole window counted as recently acknowledged.

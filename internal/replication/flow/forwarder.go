@@ -16,6 +16,8 @@ const (
 	markerBytes = minForwardBytes / 4
 	// backlogBytes is what an account may send beyond the window: about 60 likes, as backlogWork.
 	backlogBytes = 16 << 10
+	// maxExcessBytes is that for all accounts together. If the leader changes, this replica's blocks may have to follow them.
+	maxExcessBytes = 4 << 20
 )
 
 // Span is the writes of a request from FirstIndex up to EndIndex, which one message carries.
@@ -43,7 +45,8 @@ type ForwardedMessage[Request any] struct {
 // While the window is full, the accounts with a backlog wait here and take turns. Accounts are those of the Queue.
 //
 // Invariants:
-//   - Only an account with over backlogBytes waiting or unacknowledged waits or is refused, so a silent leader changes nothing for the others.
+//   - The unacknowledged bytes exceed the window by at most maxExcessBytes and two writes.
+//   - Below that bound, only an account with over backlogBytes waits or is refused, so a silent leader changes nothing for the others.
 //   - The writes of an account are sent in order of arrival, unless one is refused.
 //   - Until Clear, each write is sent or refused exactly once.
 //   - A marker acknowledges all that precedes it, received or lost, so a lost message closes the window only until the next marker.
@@ -64,7 +67,8 @@ type Forwarder[Request any] struct {
 	backlogs     []*forwardedAccount[Request]
 	waitingBytes int
 	// excess holds the unacknowledged writes that were sent beyond the window, oldest first.
-	excess []excessWrite[Request]
+	excess      []excessWrite[Request]
+	excessBytes int
 }
 
 type forwardedAccount[Request any] struct {
@@ -93,7 +97,8 @@ func NewForwarder[Request any](maxBytes int) *Forwarder[Request] {
 // Clear discards what was meant for an earlier leader.
 func (f *Forwarder[Request]) Clear() {
 	f.markedOffset, f.acknowledgedOffset, f.recentBytes = f.sentOffset, f.sentOffset, 0
-	f.accounts, f.backlogs, f.waitingBytes, f.excess = map[uint64]*forwardedAccount[Request]{}, nil, 0, nil
+	f.accounts, f.backlogs, f.waitingBytes = map[uint64]*forwardedAccount[Request]{}, nil, 0
+	f.excess, f.excessBytes = nil, 0
 }
 
 // Add takes the writes of request.
@@ -106,13 +111,13 @@ func (f *Forwarder[Request]) Add(now time.Time, request Request, writes [][]byte
 	for index, data := range writes {
 		if f.sentOffset >= windowEnd {
 			account := f.getAccount(keyIndexes.getAccountHash(f.seed, index, data))
-			if account.waitingBytes > 0 || account.excessBytes+len(data) > backlogBytes {
+			if account.waitingBytes > 0 || account.excessBytes+len(data) > backlogBytes || f.excessBytes >= maxExcessBytes {
 				output.addSent(sent)
 				sent.FirstIndex, sent.EndIndex = index+1, index+1
 				previous = f.addWaiting(account, waitingSpan[Request]{Span[Request]{request, index, index + 1}, len(data), now}, account == previous, &output)
 				continue
 			}
-			account.excessBytes += len(data)
+			account.excessBytes, f.excessBytes = account.excessBytes+len(data), f.excessBytes+len(data)
 			f.excess = append(f.excess, excessWrite[Request]{account, len(data), f.sentOffset + int64(len(data))})
 		}
 		f.sentOffset, sent.EndIndex, previous = f.sentOffset+int64(len(data)), index+1, nil
@@ -130,6 +135,7 @@ func (f *Forwarder[Request]) Acknowledge(now time.Time, marker int64) (output Fo
 	}
 	for ; len(f.excess) > 0 && f.excess[0].endOffset <= f.acknowledgedOffset; f.excess = f.excess[1:] {
 		f.excess[0].account.excessBytes -= f.excess[0].byteCount
+		f.excessBytes -= f.excess[0].byteCount
 		f.removeIfEmpty(f.excess[0].account)
 	}
 	f.releaseWaiting(now, &output)

@@ -122,6 +122,23 @@ func TestLostMarkersDelayOnlyABacklogUntilTheNext(t *testing.T) {
 	}
 }
 
+// If this replica leads next, its blocks for the former leader follow those bytes.
+func TestSilentLeaderLeavesFewBytesOnItsLink(t *testing.T) {
+	for accountCount, maxBytes := range map[int]int64{1: 2 * minForwardBytes, 2000: 2*minForwardBytes + maxExcessBytes} {
+		m := newLinkModel(2_500_000, 40*ms)
+		m.losesMarkers = true
+		for number := range 2000 {
+			m.addRequest(15_000, fmt.Sprint(number%accountCount, "/", number))
+			m.advanceTime(ms)
+		}
+		sentCount := len(m.sent)
+		m.Clear()
+		if m.advanceTime(time.Second); m.sentOffset > maxBytes || len(m.sent) != sentCount {
+			t.Errorf("%d accounts sent %d bytes, and %d writes after Clear, expected at most %d and 0", accountCount, m.sentOffset, len(m.sent)-sentCount, maxBytes)
+		}
+	}
+}
+
 // Random requests and losses check the invariants in the comment of Forwarder.
 func TestForwarderInvariants(t *testing.T) {
 	for seed := range uint64(20) {
