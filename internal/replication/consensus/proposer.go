@@ -150,8 +150,12 @@ func (c *Core) proposeBlock(interval time.Duration) {
 		c.fail(fmt.Errorf("block payload has %d bytes, expected at most %d", len(payload), MaxPayloadBytes))
 		return
 	}
-	// Without room, each interval has a block: a voter signs no late one with nonces, so only an empty one may get a certificate.
-	if len(payload) > 0 || targetBytes == 0 || c.now.Monotonic+interval/2 >= p.lastBlock+idleInterval {
+	emptyInterval := idleInterval
+	if targetBytes == 0 {
+		// Without room, a voter signs no late block with nonces, so only an empty one may get a certificate. More of those would take the writes' time.
+		emptyInterval = min(idleInterval, c.getDefaultBlockInterval())
+	}
+	if len(payload) > 0 || c.now.Monotonic+interval/2 >= p.lastBlock+emptyInterval {
 		c.proposePayload(payload)
 		if c.config.Pacer != nil {
 			c.config.Pacer.AddProposal(p.lastTimestamp)

@@ -25,3 +25,16 @@ func TestLeaderProposesABacklogAsSoonAsEachBlockHasRoom(t *testing.T) {
 		t.Error("an empty block followed the backlog at once, expected the idle interval")
 	}
 }
+
+func TestLeaderWithoutRoomProposesEmptyBlocksAtMostAtTheDefaultInterval(t *testing.T) {
+	for _, interval := range []time.Duration{TickInterval, 0} {
+		s, pacer := electLeader(t, 4), &testPacer{}
+		pacer.isFull.Store(true)
+		s.core.config.BlockInterval, s.core.config.Pacer = interval, pacer
+		s.core.config.BuildPayload = func(int) []byte { return nil }
+		start, expected := s.now.Monotonic, 10*s.core.getDefaultBlockInterval()
+		if s.commitBlocks(10); s.now.Monotonic-start < expected*8/10 || s.now.Monotonic-start > expected*12/10 {
+			t.Errorf("with BlockInterval %v, 10 blocks took %v, expected about %v", interval, s.now.Monotonic-start, expected)
+		}
+	}
+}

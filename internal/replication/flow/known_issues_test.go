@@ -35,3 +35,10 @@ func TestKnownIssueCrashNearTheCapacityFailsWrites(t *testing.T) {
 		}
 	}
 }
+
+// With retries, the backlog hardly drains, and is refused once the stall credit has decayed.
+func TestKnownIssueBacklogOfACrashFailsWritesLate(t *testing.T) {
+	if result := newCrash(0.7, 7*time.Second, 1).run(0); result.lastFailure < 2*callTimeout {
+		t.Errorf("the result is %+v, expected a failure %v after the outage while the known issue exists", result, 2*callTimeout)
+	}
+}

@@ -28,7 +28,8 @@ const (
 	// burstWait is how long a write may wait for a block. It absorbs a pause or a load that starts.
 	burstWait = 1500 * time.Millisecond
 	// overloadWait replaces burstWait until neither the Queue nor a Gate has refused a write for overloadPeriod. A longer
-	// queue would add latency and no throughput.
+	// queue would add latency and no throughput. It is raised to the block interval: a shorter wait refuses writes that the next blocks
+	// would take, and each refusal costs a Gate a credit.
 	overloadWait   = 200 * time.Millisecond
 	overloadPeriod = time.Second
 	// A time of minStall or more without a certificate is added to burstWait, up to maxStall. Their sum
@@ -117,6 +118,8 @@ type BlockLimit struct {
 	Work  work.Units
 	// SegmentBytes, unless 0, is at least Bytes. A write of which more remains is split.
 	SegmentBytes int
+	// Interval is the block interval, for which a write waits even if its block has room.
+	Interval time.Duration
 }
 
 // Queue holds the writes that the leader will propose. It refuses by waiting time, so it needs no estimate
@@ -423,7 +426,7 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		q.unexecuted = append(q.unexecuted, block)
 	}
 	if q.isOverloaded {
-		refusals = q.refuseOlder(now, overloadWait, refusals)
+		refusals = q.refuseOlder(now, max(overloadWait, limit.Interval), refusals)
 		q.isOverloaded = now.Sub(q.lastOverload) < overloadPeriod
 	}
 	return batch, refusals
@@ -489,7 +492,7 @@ func (q *Queue) propose(batch *Batch, block *unexecutedBlock, taken *entry, data
 	q.proposed[0][taken.hash] = taken.arrivalNumber
 }
 
-// refuseOlder refuses the writes that have waited longer than maxWait. overloadWait spares a request that
+// refuseOlder refuses the writes that have waited longer than maxWait. The wait of an overload spares a request that
 // is in a block in part, so that its client need not send it again, and the held writes. A write that
 // is deferred or being split may take up to maxStall.
 func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Refusal) []Refusal {
@@ -504,7 +507,7 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 		survivesOverload := (queued.request.isStarted || queued.wasHeld) && !isAccountOnly
 		switch {
 		case queued.isRemoved():
-		case (queued == q.split || queued.request.isDeferred) && now.Sub(queued.request.arrival) <= maxStall, maxWait == overloadWait && survivesOverload:
+		case (queued == q.split || queued.request.isDeferred) && now.Sub(queued.request.arrival) <= maxStall, maxWait < burstWait && survivesOverload:
 			spared = append(spared, queued)
 		default:
 			for waiting := queued; waiting != nil; waiting = waiting.duplicate {

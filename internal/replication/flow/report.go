@@ -124,6 +124,8 @@ func ReadHistogram(reader *codec.Reader, maxVoterCount int) Histogram {
 type Pace struct {
 	// QuorumCost is that of the slowest voter that a certificate needs, and at least its cost floor. It sizes the window.
 	QuorumCost Cost
+	// MedianCost is that of the median live voter. It sizes the blocks, and is below QuorumCost only while voters are missing.
+	MedianCost Cost
 	// MinCost, unless 0, limits the rate: each unit that is proposed delays the next block by this time.
 	MinCost Cost
 }
@@ -148,6 +150,7 @@ func (h Histogram) GetPace(quorum int) Pace {
 			laggingCosts = append(laggingCosts, slices.Repeat([]Cost{cost}, count)...)
 		}
 	}
+	pace.MedianCost = h.getQuorumCost(min(quorum, liveCount/2+1), Report.getWindowCost)
 	if index := len(laggingCosts) - 1 - max(liveCount-minVoterCount, 0)/ignoredVoterDivisor; index >= 0 {
 		slices.Sort(laggingCosts)
 		pace.MinCost = min(laggingCosts[index]/pacedShare, maxCost)

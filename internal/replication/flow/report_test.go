@@ -22,14 +22,14 @@ func TestPaceFollowsTheQuorumAndLaggingVoters(t *testing.T) {
 		"no report":                  {Histogram{}, 3, Pace{QuorumCost: initialCost}},
 		"a dead voter":               {Histogram{normal: 3}, 3, Pace{QuorumCost: testCost}},
 		"a slower one that keeps up": {Histogram{normal: 3, newReport(1.5*testCost, 0): 1}, 3, Pace{QuorumCost: testCost}},
-		"a slower one that lags":     {Histogram{normal: 3, slower: 1}, 3, Pace{testCost, 1.6 * testCost}},
-		"one at the bound":           {Histogram{normal: 3, newReport(1.9*testCost, lag): 1}, 3, Pace{testCost, 2 * testCost}},
-		"a cold one that recovers":   {Histogram{normal: 3, newReport(1.9*testCost, outage): 1}, 3, Pace{testCost, testCost / 0.75}},
+		"a slower one that lags":     {Histogram{normal: 3, slower: 1}, 3, Pace{QuorumCost: testCost, MinCost: 1.6 * testCost}},
+		"one at the bound":           {Histogram{normal: 3, newReport(1.9*testCost, lag): 1}, 3, Pace{QuorumCost: testCost, MinCost: 2 * testCost}},
+		"a cold one that recovers":   {Histogram{normal: 3, newReport(1.9*testCost, outage): 1}, 3, Pace{QuorumCost: testCost, MinCost: testCost / 0.75}},
 		"a stuck one":                {Histogram{normal: 3, stuck: 1}, 3, Pace{QuorumCost: testCost}},
 		"a slow one that is needed":  {Histogram{normal: 2, newReport(9*testCost, 0): 1}, 3, Pace{QuorumCost: 9 * testCost}},
 		"a quarter of 1,000 lag":     {Histogram{normal: 752, slower: 248}, 501, Pace{QuorumCost: testCost}},
-		"unused allowances":          {Histogram{normal.withCostFloor(8 * testCost): 3, slower.withCostFloor(8 * testCost): 1}, 3, Pace{8 * testCost, 1.6 * testCost}},
-		"more of 1,000 lag":          {Histogram{normal: 751, slower: 249}, 501, Pace{testCost, 1.6 * testCost}},
+		"unused allowances":          {Histogram{normal.withCostFloor(8 * testCost): 3, slower.withCostFloor(8 * testCost): 1}, 3, Pace{QuorumCost: 8 * testCost, MinCost: 1.6 * testCost}},
+		"more of 1,000 lag":          {Histogram{normal: 751, slower: 249}, 501, Pace{QuorumCost: testCost, MinCost: 1.6 * testCost}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pace := test.histogram.GetPace(test.quorum)

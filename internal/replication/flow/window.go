@@ -11,6 +11,7 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,9 @@ const (
 	windowTime = 700 * time.Millisecond
 	// windowBlockCount blocks fill the window: one in each stage of execution, and one on its way. Larger blocks are cheaper for each write.
 	windowBlockCount = 4
+	// In a bare quorum, as few as minWindowBlockCount do. Its Cost is the highest of many samples, which is mostly one voter's wait for a core. Blocks
+	// that shrank with it would raise the Cost of the next such wait, so they follow Pace.MedianCost, and the window only holds fewer.
+	minWindowBlockCount = 2
 	// minBlockWork is the least limit of a block. A fixed cost looks like a high Cost, and smaller blocks would only raise that further.
 	minBlockWork work.Units = 1 << 12
 	// maxStepPause keeps an outage during a step from stopping the jobs for as long again.
@@ -79,11 +83,18 @@ func (w *Window) SetPace(pace Pace, blockInterval time.Duration) {
 	w.pace, w.interval = pace, blockInterval
 }
 
-// GetPace returns the last argument of SetPace.
+// GetPace returns the pace of the last call of SetPace.
 func (w *Window) GetPace() Pace {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return w.pace
+}
+
+// GetBlockInterval returns the blockInterval of the last call of SetPace.
+func (w *Window) GetBlockInterval() time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.interval
 }
 
 // EndTerm forgets this replica's proposals that its execution has not reached, because they may never commit.
@@ -119,13 +130,11 @@ func (w *Window) getRoomLocked(now time.Time) (blockLimit, spareWork work.Units)
 	if !knowsEarlierTerms || now.Before(w.pacedUntil.Add(-w.interval)) {
 		return 0, 0
 	}
-	cost := w.pace.QuorumCost
-	if cost == 0 {
-		cost = initialCost
-	}
+	cost := cmp.Or(w.pace.QuorumCost, initialCost)
 	windowWork, uncertifiedWork := cost.getWork(windowTime+w.interval), w.getUncertifiedWork()
 	freeWork := windowWork - uncertifiedWork
-	blockLimit = max(windowWork/windowBlockCount, minBlockWork)
+	medianWork := cmp.Or(w.pace.MedianCost, cost).getWork(windowTime + w.interval)
+	blockLimit = max(min(medianWork/windowBlockCount, windowWork/minWindowBlockCount), minBlockWork)
 	minRoom := blockLimit * 5 / 8 // Waiting for this much room keeps the blocks large.
 	if len(w.blocks) > 0 {
 		if freeWork < minRoom {

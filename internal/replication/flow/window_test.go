@@ -86,7 +86,7 @@ func TestCertificateOpensTheWindowOfALaggingLeader(t *testing.T) {
 
 func TestMinCostLimitsTheRate(t *testing.T) {
 	const duration, minCost = time.Minute, 2 * testCost
-	window, total := newOpenWindow(Pace{testCost, minCost}), work.Units(0)
+	window, total := newOpenWindow(Pace{QuorumCost: testCost, MinCost: minCost}), work.Units(0)
 	for now := tickInterval; now < duration; now += tickInterval {
 		limit := window.GetBlockLimit(toTime(now))
 		total += limit
