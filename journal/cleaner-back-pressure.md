@@ -39,6 +39,9 @@ The write capacity, with the fixes for [long records](bugs/cleaner-overcounted-l
 | Before | 5,900; 8,900; 7,700 | 2.6; 3.0; 2.9 |
 | After | 8,400; 9,800; 7,700 | 2.9; 2.7; 2.5 |
 
+With the later changes too, up to [the ratio of 32%](node-cleaner.md#the-ratio-after-the-parity-of-the-index), 24 s after the warm-up gave 4,400, 4,500 and 4,000 writes/s before, and 7,400, 3,400 and 4,500 after.
+The load average was 46 to 84, and the noise exceeds any difference. An idle machine has to repeat both comparisons.
+
 The gaps under inserts alone had [another cause](bugs/checkpoint-of-inserts-held-commits.md).
 
 ## Open
