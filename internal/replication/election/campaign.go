@@ -142,11 +142,16 @@ func (e *Machine) receiveResponse(view *View, message *Message) bool {
 
 // receiveNomination starts a campaign without the stagger, unless one with as long a log is running.
 func (e *Machine) receiveNomination(view *View, message *Message) Action {
-	if message.Term != view.Term || view.Role == Leader || !view.IsEligible || view.IsLagging || e.hasLease(view) {
+	if message.Term != view.Term || view.Role == Leader || !view.IsEligible || e.hasLease(view) {
+		return Ignore
+	}
+	isForHandover := e.isLocalClockRefused(view)
+	// A lagging voter starts an ordinary campaign after laggingDelay. With a refused clock it can win only for a
+	// handover, which needs no execution.
+	if view.IsLagging && !isForHandover {
 		return Ignore
 	}
 	// An ordinary campaign with a refused clock cannot win, so it is no reason to wait.
-	isForHandover := e.isLocalClockRefused(view)
 	if view.Now < e.schedule.nominationsFrom && (!isForHandover || e.campaign.isForHandover) {
 		return Ignore
 	}

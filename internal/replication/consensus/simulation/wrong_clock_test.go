@@ -184,3 +184,30 @@ func TestResumedVoterReportsNoWrongClock(t *testing.T) {
 	}
 	requireNoViolation(t, c)
 }
+
+// After a power loss, the startup check admits only the longest log. Its voter restarts from an old checkpoint and
+// executes nothing, as with a clock that is behind its blocks. So it lags, and must win and transfer the leadership.
+// With 3 voters, the quorum after a power loss includes that voter: see TestQuorumWithASlowClockCommitsNothing.
+func TestPowerLossRecoversBesideALongerLogOnALaggingVoter(t *testing.T) {
+	const recoveryLimit = 6 * time.Second
+	for _, clockOffset := range []time.Duration{-time.Hour, -10 * time.Second, 0, time.Hour} {
+		t.Run(clockOffset.String(), func(t *testing.T) {
+			runForVoterCounts(t, []int{4, 5, 6}, func(t *testing.T, c *cluster) {
+				leader := c.findLeader()
+				leader.process.isCheckpointSuspended = true
+				c.runFor(4 * time.Second)
+				c.network.isBlocked = func(from, _ uint32) bool { return from == leader.index }
+				c.runFor(500 * time.Millisecond)
+				c.crashProcesses(c.machines)
+				c.network.isBlocked, leader.clockOffset = nil, clockOffset
+				c.startProcesses(c.machines)
+				leader.process.isSyncing = true // It suspends execution.
+				duration := c.measureFailover(leader)
+				t.Logf("seed %d: recovery took %v", c.seed, duration)
+				if duration > recoveryLimit {
+					t.Errorf("seed %d: recovery took %v, expected at most %v", c.seed, duration, recoveryLimit)
+				}
+			})
+		})
+	}
+}
