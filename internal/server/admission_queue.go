@@ -35,6 +35,7 @@ const (
 // Invariants:
 //   - The next task is from the class, and within it from the flow, with the least usedTime.
 //   - A class or flow without a queued task saves no time for later: push raises its usedTime to that of the last one served.
+//   - A stall that delays many tasks at once puts their class or flow behind by no more than its length on all processors.
 //   - A flow's continuations precede its new requests, so an overload wastes no work that has been done.
 type admissionQueue struct {
 	processorCount      int
@@ -124,15 +125,24 @@ func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int)
 	nextClass.virtualTime = max(nextClass.virtualTime, nextFlow.usedTime)
 	q.activeCount++
 	nextClass.activeCount++
-	t.addUsedTime(taskOverhead)
+	nextClass.usedTime += taskOverhead
+	nextFlow.usedTime += taskOverhead
 	return t, false
 }
 
 // finish ends a task that has been active for duration.
 func (q *admissionQueue) finish(t *task, duration time.Duration) {
+	class, flow := t.class, &t.class.flows[t.flowIndex]
 	q.activeCount--
-	t.class.activeCount--
-	t.addUsedTime(duration)
+	class.activeCount--
+	class.usedTime = q.addUsedTime(class.usedTime, q.virtualTime, duration)
+	flow.usedTime = q.addUsedTime(flow.usedTime, class.virtualTime, duration)
+}
+
+// addUsedTime returns usedTime after a task of duration. Tasks that wait for the disk together have used at most all
+// processors for that time, so it adds nothing beyond that distance from virtualTime.
+func (q *admissionQueue) addUsedTime(usedTime, virtualTime, duration time.Duration) time.Duration {
+	return max(usedTime, min(usedTime+duration, virtualTime+taskOverhead+time.Duration(q.processorCount)*duration))
 }
 
 func (q *admissionQueue) remove(t *task) *task {
@@ -153,11 +163,6 @@ func (f *taskFlow) getNext(now time.Time) *task {
 		return f.arrivals.newest
 	}
 	return f.arrivals.oldest
-}
-
-func (t *task) addUsedTime(duration time.Duration) {
-	t.class.usedTime += duration
-	t.class.flows[t.flowIndex].usedTime += duration
 }
 
 func (t *task) getList() *taskList {

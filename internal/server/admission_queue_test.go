@@ -87,6 +87,28 @@ func TestClassesAndTheirFlowsShareTimeWhateverTheirCosts(t *testing.T) {
 	}
 }
 
+func TestConcurrentTasksPayForADiskStallOnce(t *testing.T) {
+	const stalledCount, stall, duration = 20, 500 * time.Millisecond, 2500 * time.Millisecond
+	for _, sharesClass := range []bool{false, true} {
+		queue := &admissionQueue{processorCount: 1}
+		stalled, flood := &task{class: queue.addClass()}, &task{class: queue.addClass(), flowIndex: 1}
+		if sharesClass {
+			flood.class = stalled.class
+		}
+		for range stalledCount {
+			queue.push(stalled)
+			queue.pop(time.Time{}, true, 0)
+		}
+		for range stalledCount {
+			queue.finish(stalled, stall)
+		}
+		usedTimes := serveBacklogs(queue, map[*task]time.Duration{flood: time.Millisecond, stalled: time.Millisecond}, duration)
+		if expected := (duration - stall) / 2; (usedTimes[stalled] - expected).Abs() > 20*time.Millisecond {
+			t.Errorf("with sharesClass %t, the stalled flow got %v of the next %v, expected %v", sharesClass, usedTimes[stalled], duration, expected)
+		}
+	}
+}
+
 func TestContinuationPrecedesNewRequestsAndOutlastsTheirTimeout(t *testing.T) {
 	now, queue := time.Now(), &admissionQueue{processorCount: 1}
 	class := queue.addClass()
