@@ -103,6 +103,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [Splitting a large write across blocks](split-writes.md)
 - [A review of the flow control: its tests, its regressions and a leaking gate](flow-review.md)
 - [Regressions of the window of execution time: slow start, the cost floor and prompt refusals](flow-regressions.md)
+- [Flow control with retries, long block intervals and noisy voters](flow-closed-loop.md)
 
 ## Serving
 
@@ -121,6 +122,7 @@ A title in *italics* is of a design that a later one has replaced.
 
 - [The client's estimate of cluster time](client-clock.md)
 - *[Client retries and hedging](client-failover.md)*
+- [What a minority of endpoints can cost a call](endpoint-minorities.md)
 - [The time of every command and SDK call](call-timing.md)
 - [Suspended time](suspended-time.md)
 - [Conflicting certificates](conflicting-certificates.md)

@@ -147,6 +147,22 @@ The new version took 1.10 and 1.09 times the writes in the two complete pairs, b
 The new version took 1.05 to 1.19 times the writes in every pair, and the offered rate capped its last two. Its feeds per CPU second are 3% lower in the median, with 16% more writes in that time. No read failed and no process stalled.
 The first copy of each directory took 23 and 25 s in place of 9, which is the probable cause of that timeout.
 
+## The baseline on disk, after the fixes of 39b53940
+
+The method is that of [docs/storage.md](../docs/storage.md#measurements), on an otherwise idle AMD EPYC guest. The runs alternate, and each version continues on its own data.
+
+| Runs 1; 2; 3 | 39b53940 | 73e0f88b |
+|---|--:|--:|
+| Writes/s, of 20,000 offered | 19,919; 20,015; 20,257 | 20,071; 19,972; 19,235 |
+| Write p99, s | 0.33; 0.39; 0.72 | 0.32; 0.35; 1.44 |
+| Read p99, ms | 14; 14; 19 | 12; 13; 20 |
+| Cores | 5.2; 5.3; 5.7 | 5.0; 5.3; 5.9 |
+| Feeds per server CPU second | 481; 471; 437 | 506; 474; 428 |
+| Reads a write, last interval | 2.5; 2.9; 3.2 | 2.5; 2.9; 3.4 |
+| KB written a write, last interval | 2.7; 3.2; 3.9 | 2.6; 3.4; 3.9 |
+
+No call was refused or timed out. The first two pairs do not differ. In the third, the new version fell 5% behind, and its write p99 doubled. Its processors also waited 0.9 s for the host's, against 0.2 s, so one run does not show the cause.
+
 ## Three sizes
 
 Commit 8327606e, on an idle AMD EPYC guest, with 65 B a document. The three loads ran at once. Each size then had two runs of 26 s of warm-up and 20 s, at 2,500 feeds/s and 20,000 writes/s, and each ended with `kill -9`.
