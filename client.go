@@ -116,6 +116,8 @@ type Client struct {
 	expectedSchema *schema.Schema
 	plans          query.Cache
 	proofs         *proofcache.Cache
+	// isUplinkProven means that a large request with fingerprints has been answered since the last hedge of a large read.
+	isUplinkProven atomic.Bool
 	batcher        writeBatcher
 	batchLimit     batchLimit
 	sharedSessions sharedSessionSet

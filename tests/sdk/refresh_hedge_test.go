@@ -11,8 +11,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
-// The hedge omits the fingerprints although the previous refresh has uploaded them at once. A slow downlink cannot carry its response in time.
-func TestKnownIssueSilentReplicaMakesARefreshDownloadTheWholeProof(t *testing.T) {
+// A slow downlink cannot carry the whole proof in time, and an uplink can become too slow for the fingerprints.
+func TestHedgeKeepsFingerprintsThatTheUplinkHasCarried(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.apply(cluster.declareNotes("", `,{"name":"body","type":"string","max_bytes":2048}`))
 		// With these arguments, the request is large only together with its fingerprints.
@@ -25,10 +25,9 @@ func TestKnownIssueSilentReplicaMakesARefreshDownloadTheWholeProof(t *testing.T)
 			operations = append(operations, proofjoin.Put("notes", proofjoin.Fields{"id": id, "body": id + longText}))
 		}
 		cluster.apply(operations...)
-		var ignoresNextRefresh atomic.Bool
-		var responseBytes atomic.Int64
+		var ignoredLimit, largeCount, responseBytes atomic.Int64
 		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
-			if len(request.body) > failover.LargeBytes && ignoresNextRefresh.Swap(false) {
+			if len(request.body) > failover.LargeBytes && largeCount.Add(1) <= ignoredLimit.Load() {
 				return nil, sleep(request.ctx, time.Hour)
 			}
 			body, err := cluster.serve(request)
@@ -36,15 +35,21 @@ func TestKnownIssueSilentReplicaMakesARefreshDownloadTheWholeProof(t *testing.T)
 			return body, err
 		})
 		session := cluster.openSession(proofjoin.Options{})
-		measureResponseBytes := func() int64 {
-			_, err := session.Query(t.Context(), proofjoin.From("notes").Where("id", proofjoin.In, proofjoin.Parameter("ids")).Build().Bind("ids", ids))
+		query := proofjoin.From("notes").Where("id", proofjoin.In, proofjoin.Parameter("ids")).Build().Bind("ids", ids)
+		_, err := session.Query(t.Context(), query)
+		requireSuccess(t, err)
+		wholeBytes := responseBytes.Load()
+		for index, expected := range []struct {
+			ignoredLimit, largeCount int64
+			isDelta                  bool
+		}{{0, 1, true}, {1, 2, true}, {1, 2, true}, {1000, 2, false}, {1000, 1, false}} {
+			largeCount.Store(0)
+			ignoredLimit.Store(expected.ignoredLimit)
+			_, err := session.Query(t.Context(), query)
 			requireSuccess(t, err)
-			return responseBytes.Load()
-		}
-		wholeBytes, deltaBytes := measureResponseBytes(), measureResponseBytes()
-		ignoresNextRefresh.Store(true)
-		if hedgedBytes := measureResponseBytes(); deltaBytes > wholeBytes/10 || hedgedBytes < wholeBytes/2 {
-			t.Errorf("the whole proof has %d bytes, a refresh %d and a hedged one %d, expected the whole proof again while the known issue exists", wholeBytes, deltaBytes, hedgedBytes)
+			if isDelta := responseBytes.Load() < wholeBytes/10; isDelta != expected.isDelta || largeCount.Load() != expected.largeCount {
+				t.Errorf("refresh %d sent %d large requests and got %d of %d bytes, expected %+v", index, largeCount.Load(), responseBytes.Load(), wholeBytes, expected)
+			}
 		}
 	})
 }

@@ -395,6 +395,36 @@ test("the hedge of a large refresh omits its fingerprints", async () => {
   assert.ok(largeCount > 0);
 });
 
+test("the hedge of a large refresh keeps fingerprints that the uplink has carried", async () => {
+  // With these arguments, the request is large only together with its fingerprints.
+  const owners = Array.from({ length: 700 }, (_, index) => `downlink${index}`.padEnd(18, "-"));
+  await adminSession.write(
+    admin,
+    owners.map((owner) => putProfile(owner, "Downlink", owner.repeat(10))),
+  );
+  let ignoredLimit = 0;
+  let largeFlags: boolean[] = [];
+  const holdLargeRequests: Fetch = (url, init) => {
+    const isLarge = init.body.length > 16_000;
+    if (url.includes("/v1/query")) largeFlags.push(isLarge);
+    return isLarge && ignoredLimit-- > 0 ? new Promise(() => undefined) : fetch(url, init);
+  };
+  const session = openClient({ fetch: holdLargeRequests, timeoutMs: 60_000, maxAgeMs: HOUR_MS }).createSession();
+  const query = from("profiles").where("owner", "in", parameter("owners")).build().bind("owners", owners);
+  await session.query(query);
+  await session.query(query);
+  for (const [limit, expectedFlags] of [
+    [1, [true, true]],
+    [Infinity, [true, true, false]],
+    [Infinity, [true, false]],
+  ] as const) {
+    ignoredLimit = limit;
+    largeFlags = [];
+    await session.query(query);
+    assert.deepEqual(largeFlags.slice(0, expectedFlags.length), expectedFlags);
+  }
+});
+
 test("only a final refusal turns compact proofs off", async () => {
   for (const refusalLimit of [2, Infinity]) {
     let [refusalCount, wasCompact] = [0, false];
