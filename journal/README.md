@@ -148,6 +148,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [The history check](fault-check.md)
 - [The independent check of the new store](final-check.md)
 - [The independent check](independent-check.md)
+- [Independent tests since 39b53940, and their open leads](open-leads.md)
 - [Limits that stay](unfixable-limits.md)
 - [Do the regression tests detect their bugs?](regression-tests.md)
 - [Tests that had been eased](eased-tests.md)

@@ -163,6 +163,16 @@ The method is that of [docs/storage.md](../docs/storage.md#measurements), on an 
 
 No call was refused or timed out. The first two pairs do not differ. In the third, the new version fell 5% behind, and its write p99 doubled. Its processors also waited 0.9 s for the host's, against 0.2 s, so one run does not show the cause.
 
+So the capacity was compared too. Every run had a new copy of the loaded directory, `--run 0` and 36,000 offered writes/s, for 24 s of warm-up and 20 s.
+
+| Runs 1; 2; 3 | 39b53940 | 16367c8e |
+|---|--:|--:|
+| Writes/s | 22,529; 21,151; 24,475 | 22,028; 22,951; 23,549 |
+| Read p99, ms | 26; 32; 27 | 23; 26; 27 |
+| Feeds per server CPU second | 395; 402; 400 | 409; 405; 412 |
+
+The new median is within the old range, and both answered all 2,500 feeds/s. Neither comparison has more than one voter, so neither shows the cost of the forwarder's window.
+
 ## Three sizes
 
 Commit 8327606e, on an idle AMD EPYC guest, with 65 B a document. The three loads ran at once. Each size then had two runs of 26 s of warm-up and 20 s, at 2,500 feeds/s and 20,000 writes/s, and each ended with `kill -9`.

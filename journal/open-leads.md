@@ -1,0 +1,35 @@
+# Independent tests since 39b53940, and their open leads
+
+## Finds
+
+| Tested | Part | Finds | Caused by a fix | Open |
+|---|---|--:|--:|--:|
+| 39b53940 | Clients | 5 | | 0 |
+| 39b53940 | Operator's tools | 3 | | 0 |
+| 39b53940 | Core | 3 | | 1 |
+| The fixes | Operator's tools | 5 | 4 | 0 |
+| The fixes | Clients | 4 | 3 | 0 |
+| The fixes | Replication | 2 | 2 | 0 |
+| The fixes | Store | 2 | 1 | 2 |
+| The fixes | Admission and cleaner | 1 | 1 | 0 |
+| The fixes | Failover and queries | 2 | 2 | 0 |
+
+[bugs/](bugs) has the fixed ones, and [the known issues](../docs/known-issues.md) the open ones.
+
+No independent test has tried to break these fixes: [the charge for a stall](bugs/disk-stall-starved-a-class.md), [the nomination of a lagging voter](bugs/lagging-voter-ignored-its-nomination.md),
+and the two that followed [the bound on faulty endpoints](endpoint-minorities.md). The Swift layer's changes have not been compiled.
+
+## Leads
+
+Each comes from reading or from one run, and has no test. Remove a lead when it is fixed or refuted.
+
+| Area | Lead |
+|---|---|
+| Durability | `archive blocks` may not sync a directory again when it retries a put. A restore with `--skip-state` does not sync its links |
+| Backup | Two voters that answer during its checkpoint could fail a healthy backup. Its 16 s wait for a sync is never renewed |
+| Archive | An S3 prefix that contains `//` has not been checked |
+| Store | One bad sector in a parity header disables its stripe. `retryDeadline` stays expired while any damage is unrepaired, so a later transient read error gets no retry. A migration needed 1.75 times the state's size, where the manual says 1.5 |
+| Full disk | Reads were refused for about 3 s when space returned, and once while it was full. The status says `catching-up` and hides the reason. A full log disk is not trimmed after a later checkpoint |
+| Replication | Voters that wait for a longer log give no `reason`. The loaded partition's simulation starts with `HasNewLog`; without it, seed 28 takes 3.06 s of the allowed 3 |
+| Flow control | An outage of 3 s gave 35 `overloaded` attempts, against none in 39b53940. Nobody has measured the forwarder's cost, an import through a follower, or a bare quorum in a real read overload |
+| Clients | After 7.5 s, a large write can be uploaded again about every 400 ms. A cursor of a page with an offset may be refused without the offset, if the two use different indexes. A change query with `AfterHeight` fails for a collection that has since been dropped. `Outbox.Delete` fails while saves fail. The caller cannot recover a signer's panic |
