@@ -25,7 +25,7 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 
 | Area | Lead |
 |---|---|
-| Durability | `archive blocks` may not sync a directory again when it retries a put. A restore with `--skip-state` does not sync its links |
+| Durability | `archive blocks` may not sync a directory again when it retries a put. `cluster init --skip-state` does not sync its links |
 | Backup | Two voters that answer during its checkpoint could fail a healthy backup. Its 16 s wait for a sync is never renewed |
 | Archive | An S3 prefix that contains `//` has not been checked |
 | Store | One bad sector in a parity header disables its stripe. `retryDeadline` stays expired while any damage is unrepaired, so a later transient read error gets no retry. A migration needed 1.75 times the state's size, where the manual says 1.5 |
