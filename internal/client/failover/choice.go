@@ -25,10 +25,10 @@ func (c *call) chooseTarget(now instant) *endpoint {
 }
 
 // rank orders the endpoints for one call, lexicographically and the best first.
-type rank [9]int64
+type rank [10]int64
 
 func (c *call) rankEndpoint(target *endpoint, now instant) rank {
-	// The penalties of the others may be the effect of a late exchange, so they come second.
+	// The penalties of the others may be the effect of a late exchange, so they come after the suspicion. It cannot make them unreachable.
 	isFirstNonce := c.request.MeasuresTime && len(c.attempts) == 0
 	// Waits use up the honest endpoints, which would send each upload back to one that has dropped it.
 	hasHadUpload := func(a *attempt) bool {
@@ -37,6 +37,7 @@ func (c *call) rankEndpoint(target *endpoint, now instant) rank {
 	return rank{
 		toInteger(c.upload == nil && slices.ContainsFunc(c.attempts, hasHadUpload)),
 		c.countUses(target, now),
+		toInteger(isFirstNonce && target.isUnreachable),
 		toInteger(isFirstNonce) * int64(target.suspicionTime),
 		toInteger(!target.isHealthy(c.class, now)),
 		toInteger(!c.table.hasFreeSlot(target, c.class)),

@@ -126,6 +126,7 @@ func (d *driver) receive(finished *exchange) (accepted *Response, err error) {
 		return nil, d.fail(finished, finished.err)
 	}
 	finished.target.responseTime, finished.response.Endpoint = finished.endTime, finished.target.name
+	finished.target.isUnreachable = false
 	if finished.isUpload {
 		d.call.handleUpload(finished.attempt, finished.endTime)
 		return nil, nil

@@ -88,6 +88,8 @@ type endpoint struct {
 	responseTime, busyUntil instant
 	// suspicionTime is when it last got a nonce or was suspected of delaying one, or 0 if it has answered one since.
 	suspicionTime instant
+	// isUnreachable means that its last penalty was as Unreachable, and that it has not responded since.
+	isUnreachable bool
 	health        [classCount]health
 }
 
@@ -119,6 +121,7 @@ func (e *endpoint) isHealthy(class Class, now instant) bool {
 // penalize counts the failures during one penalty as one, so that a burst does not escalate it.
 func (t *table) penalize(failed *attempt, kind Kind, now instant) {
 	t.leaveRoute(failed)
+	failed.target.isUnreachable = kind == Unreachable
 	h, penalty := &failed.target.health[failed.class], minPenalty
 	if kind.isDishonest() {
 		penalty = invalidPenalty

@@ -72,6 +72,7 @@ export class Call<T> {
         try {
           if (reply instanceof ProofjoinError) throw reply;
           attempt.target.responseTime = attempt.endTime;
+          attempt.target.isUnreachable = false;
           if (verify) return this.handleSuccess(attempt, await verify(reply, attempt.target.url));
           this.handleUpload(attempt);
         } catch (error) {
@@ -192,7 +193,8 @@ export class Call<T> {
     const getRank = (target: Endpoint) => [
       Number(request.upload !== undefined && !this.upload && this.hasHadUpload(target, now)),
       this.listUses(target, now).length,
-      // The penalties of the others may be the effect of a late exchange, so they come second.
+      // The penalties of the others may be the effect of a late exchange, so they come after the suspicion. It cannot make them unreachable.
+      Number(request.measuresTime === true && attempts.length === 0 && target.isUnreachable),
       request.measuresTime && attempts.length === 0 ? target.suspicionTime : 0,
       Number(!target.isHealthy(request.class, now)),
       Number(!this.hasFreeSlot(target)),
@@ -330,7 +332,7 @@ export class Call<T> {
     if (this.request.class === "write") this.table.overload.recordSuccess(now);
     if (this.request.measuresTime) this.table.recordClockSource(accepted);
     for (const earlier of this.attempts.slice(0, this.attempts.indexOf(accepted))) {
-      if (earlier.isPending && earlier.isAdvancing(now) && now >= earlier.transferDeadline) this.table.penalize(earlier, true);
+      if (earlier.isPending && earlier.isAdvancing(now) && now >= earlier.transferDeadline) this.table.penalize(earlier, "invalid");
       else if (earlier.isPending || (earlier.failureKind === "refused" && !this.preferred)) this.table.penalize(earlier);
     }
     return result;
@@ -358,7 +360,7 @@ export class Call<T> {
     if (kind === "declined") failed.target.busyUntil = now + MAX_BACKOFF_MS;
     // The request may be at fault for a refusal, so only a later success penalizes the endpoint.
     if (kind === "declined" || kind === "outdated" || kind === "refused") this.table.leaveRoute(failed);
-    else this.table.penalize(failed, kind === "invalid" || kind === "incompatible");
+    else this.table.penalize(failed, kind);
     this.retryTime = hasAttemptsLeft ? now + this.takeRetryDelayMs(kind, now) : Infinity;
     const isOver = this.retryTime === Infinity && this.pending.length === 0;
     const refusals = this.attempts.filter(({ failureKind }) => failureKind === "refused");

@@ -1,5 +1,6 @@
 import type { ProofjoinError } from "../../errors.js";
 import type { Deadline } from "../deadline.js";
+import type { FailureKind } from "./attempt.js";
 import type { Fetch, RequestClass } from "./request.js";
 
 /** After this time without progress, an attempt's connection may be dead. */
@@ -64,6 +65,8 @@ export class Endpoint {
   busyUntil = 0;
   /** When it last got a nonce or was suspected of delaying one, or -1 if it has answered one since. */
   suspicionTime = -1;
+  /** Its last penalty was as unreachable, and it has not responded since. */
+  isUnreachable = false;
   /** A replica that is cut off, or sheds writes, still serves reads. `failureTime` is -1 after a success. */
   readonly health = createForEachClass(() => ({ slotCount: 0, failureCount: 0, failureTime: -1, avoidUntil: 0 }));
 
@@ -154,12 +157,13 @@ export class HealthTable {
   }
 
   /** The failures during one penalty count as one, so that a burst does not escalate it. */
-  penalize(failed: Attempt, isDishonest = false): void {
+  penalize(failed: Attempt, kind: FailureKind = "unreachable"): void {
     this.leaveRoute(failed);
+    failed.target.isUnreachable = kind === "unreachable";
     const health = failed.target.health[failed.requestClass];
     const now = (health.failureTime = performance.now());
     if (health.avoidUntil <= now) health.failureCount++;
-    const penaltyMs = isDishonest ? INVALID_PENALTY_MS : MIN_PENALTY_MS;
+    const penaltyMs = kind === "invalid" || kind === "incompatible" ? INVALID_PENALTY_MS : MIN_PENALTY_MS;
     health.avoidUntil = Math.max(health.avoidUntil, now + (penaltyMs << Math.min(health.failureCount - 1, MAX_PENALTY_DOUBLINGS)));
   }
 
