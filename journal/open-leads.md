@@ -12,7 +12,7 @@
 | The fixes | Replication | 2 | 2 | 0 |
 | The fixes | Store | 2 | 1 | 2 |
 | The fixes | Admission and cleaner | 1 | 1 | 0 |
-| The fixes | Failover and queries | 2 | 2 | 0 |
+| The fixes | Failover and queries | 2 | 2 | A part of each |
 
 [bugs/](bugs) has the fixed ones, and [the known issues](../docs/known-issues.md) the open ones.
 

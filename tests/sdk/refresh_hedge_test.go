@@ -11,8 +11,22 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
+// expectedRefresh is a refresh whose first ignoredLimit large requests get no answer.
+type expectedRefresh struct {
+	ignoredLimit, largeCount int64
+	isDelta                  bool
+}
+
 // A slow downlink cannot carry the whole proof in time, and an uplink can become too slow for the fingerprints.
 func TestHedgeKeepsFingerprintsThatTheUplinkHasCarried(t *testing.T) {
+	checkLargeRefreshes(t, []expectedRefresh{{0, 1, true}, {1, 2, true}, {1, 2, true}, {1000, 2, false}, {1000, 1, false}})
+}
+
+func TestKnownIssueSilentReplicaMakesTheFirstRefreshDownloadTheWholeProof(t *testing.T) {
+	checkLargeRefreshes(t, []expectedRefresh{{1, 1, false}})
+}
+
+func checkLargeRefreshes(t *testing.T, refreshes []expectedRefresh) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		cluster.apply(cluster.declareNotes("", `,{"name":"body","type":"string","max_bytes":2048}`))
 		// With these arguments, the request is large only together with its fingerprints.
@@ -39,10 +53,7 @@ func TestHedgeKeepsFingerprintsThatTheUplinkHasCarried(t *testing.T) {
 		_, err := session.Query(t.Context(), query)
 		requireSuccess(t, err)
 		wholeBytes := responseBytes.Load()
-		for index, expected := range []struct {
-			ignoredLimit, largeCount int64
-			isDelta                  bool
-		}{{0, 1, true}, {1, 2, true}, {1, 2, true}, {1000, 2, false}, {1000, 1, false}} {
+		for index, expected := range refreshes {
 			largeCount.Store(0)
 			ignoredLimit.Store(expected.ignoredLimit)
 			_, err := session.Query(t.Context(), query)
