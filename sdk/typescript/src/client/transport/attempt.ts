@@ -2,17 +2,13 @@ import { getMessage, OverloadedError, ProofjoinError } from "../../errors.js";
 import { BusyError, decodeRefusal } from "../api.js";
 import { readBody } from "../response_body.js";
 import { type Endpoint, type HealthTable, SILENCE_TIMEOUT_MS } from "./table.js";
-import { ImpliedRefusalError, OutdatedError, PendingError, type RequestClass, UnmatchedError } from "./request.js";
+import { type FailureKind, ImpliedRefusalError, OutdatedError, PendingError, type RequestClass, UnmatchedError } from "./request.js";
 
 /** A body above this size takes seconds on a slow link. Nothing reports its progress, so it has a presumed rate. */
 export const LARGE_BYTES = 16_000;
 const MIN_UPLOAD_BYTES_PER_MS = 10;
 /** How long a response may pause and still count as advancing. */
 const STALL_TIMEOUT_MS = 500;
-
-/** A later kind says more about why a call failed. */
-export const KINDS = ["unreachable", "overloaded", "outdated", "behind", "pending", "unmatched", "incompatible", "invalid"] as const;
-export type FailureKind = (typeof KINDS)[number] | "refused" | "declined";
 
 /** One HTTP request. It holds its slot until it is verified, has failed or is canceled. */
 export class Attempt {

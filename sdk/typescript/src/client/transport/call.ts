@@ -1,8 +1,8 @@
 import { OverloadedError, ProofjoinError } from "../../errors.js";
 import type { Deadline } from "../deadline.js";
-import { Attempt, type FailureKind, KINDS } from "./attempt.js";
+import { Attempt } from "./attempt.js";
 import { type Endpoint, type HealthTable, findLeast, MAX_BACKOFF_MS, MIN_BLOCK_HEDGE_DELAY_MS, SILENCE_TIMEOUT_MS } from "./table.js";
-import { FinalError, type PoolRequest } from "./request.js";
+import { type FailureKind, FinalError, KINDS, type PoolRequest } from "./request.js";
 
 /** After this time, an attempt may be lost. */
 const LOSS_TIMEOUT_MS = 1000;

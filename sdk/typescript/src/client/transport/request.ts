@@ -43,3 +43,7 @@ export class FinalError extends Error {
     super(error.message);
   }
 }
+
+/** A later kind says more about why a call failed. */
+export const KINDS = ["unreachable", "overloaded", "outdated", "behind", "pending", "unmatched", "incompatible", "invalid"] as const;
+export type FailureKind = (typeof KINDS)[number] | "refused" | "declined";

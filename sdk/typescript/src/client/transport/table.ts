@@ -1,7 +1,6 @@
 import type { ProofjoinError } from "../../errors.js";
 import type { Deadline } from "../deadline.js";
-import type { FailureKind } from "./attempt.js";
-import type { Fetch, RequestClass } from "./request.js";
+import type { FailureKind, Fetch, RequestClass } from "./request.js";
 
 /** After this time without progress, an attempt's connection may be dead. */
 export const SILENCE_TIMEOUT_MS = 2000;
