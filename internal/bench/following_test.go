@@ -44,7 +44,7 @@ func TestFollowingTimelinesAgreeWithTheModel(t *testing.T) {
 		t.Fatal(err)
 	}
 	output, err := runCommand(t, "bench", "--replicas", "1", "--memory", "512MiB", "--workload", path,
-		"--read-rate", "100", "--write-rate", "500", "--warm-up", "0s", "--duration", "2s", "--json")
+		"--read-rate", "100", "--write-rate", "500", "--warm-up", "0s", "--duration", "5s", "--json")
 	s := parseSummary(t, output, err)
 	requireCorrectRun(t, s)
 	if s.TimelineFirstCount == 0 || s.TimelineRefreshCount == 0 || s.TimelineRefreshBytesMedian <= 0 || s.TimelineRefreshBytesMedian >= s.TimelineFirstBytesMedian {

@@ -5,6 +5,9 @@ import "context"
 // interruption ends with Interrupt. Like a signal, it concerns the whole process, so the SDK's functions that read a file need no context.
 var interruption, interrupt = context.WithCancelCause(context.Background())
 
+// interrupted is taken at the start, because Done creates it on first use, and a channel from a testing/synctest bubble is fatal outside it.
+var interrupted = interruption.Done()
+
 // Interrupt makes each pending and later RunInterruptibly, and so each Read of a FIFO or a terminal, fail with cause.
 func Interrupt(cause error) { interrupt(cause) }
 
@@ -21,7 +24,7 @@ func RunInterruptibly[T any](function func(path string) (T, error), path string)
 	select {
 	case err := <-done:
 		return result, err
-	case <-interruption.Done():
+	case <-interrupted:
 		return zero, context.Cause(interruption)
 	}
 }
