@@ -220,6 +220,31 @@ The disk delivers 41,000 of its 106,000 reads a second, and 1.9 cores are idle. 
 
 The disks had 25 GB. Two replicas ran out of room in their initial load, and copied 12.6 GB from their peers in 54 and 92 s. The state grew from 14 to 21 GB, and the leader's cleaner had only just begun at the end. So this is no steady state.
 
+## One replica, before the next changes
+
+Commit 664d71fe ran the [baseline](../docs/storage.md#measurements) once, with 30,000 offered writes/s, on 8 vCPUs of an Intel guest whose host was busy. It took 10,427 writes/s there, and 22,000 to 23,500 on [an idle AMD guest](baseline.md#the-baseline-on-disk-after-the-fixes-of-39b53940).
+The limit is 66,000, [as counted above](#the-limit). A feed took 7 ms, and the slowest 1% 84 ms; a write 1.2 and 2.1 s.
+
+| Of 5.9 cores, in a profile of 15 s | Share |
+|---|--:|
+| Feeds: proofs; their loads; sending and HTTP | 15%; 8%; 5% |
+| Loads for writes: decoding; the read | 11%; 6% |
+| The commit, and its prefetch's descents | 19%; 4% |
+| Execution | 7% |
+| The evictor | 6% |
+| Checkpoints | 5% |
+| Intake, signatures and consensus | 8% |
+| The runtime and the rest | 6% |
+
+| Of 3 s, in a trace | Waits for other goroutines | Of which |
+|---|--:|---|
+| Execution | 2.5 s | 1.6 s for the lookups of pins, and 0.6 s for the commit to take its group |
+| The commit | 2.5 s | 1.3 s for its leaves, and 0.8 s for the hashing |
+
+No part has a fifth of the CPU time, and 2.1 cores idle while both stages wait for dependent reads. So all of them are worked on: fewer loads, cheaper loads, fewer rounds, and the commit.
+
+**The question for a rehearsal** on four voters of the fleet's size, each with its share of the feeds: what do those guests hold before the changes, and how large must a generator be? One machine has neither their disks nor their network.
+
 ## What stands in the way
 
 Speed work stopped here, at two thirds of the write rate.
