@@ -73,7 +73,7 @@ entries for a p99 that is 31% smaller. An app whose users rarely open their like
 A new post no longer reads its author's pinning posts, only the one that it displaces. That saved 0.14 of 3.80 leaf reads a write at limit 16, and I
 expected it to make higher limits cheap. It did not: their cost is the profile edits, 1.4% of the writes, each of which rewrites up to the limit
 of cold posts in three trees. Limits 16, 64 and 256 read 3.06, 3.68 and 5.44 leaves a write, and the limit stays 16.
-[join-index.md](../docs/join-index.md#the-pin-limit-for-authors) has the proof sizes.
+Their proofs had a median of 3,611, 2,790 and 2,481 bytes, a mean of 5,363, 4,295 and 3,760, and a p99 of 32,210, 29,684 and 27,438.
 
 In memory, with blocks of 4,000 writes at scale 0.002, a write's execution and commit took 68 and 67 µs at limit 16, 69 and 65 at 64, and 89 and 82 at 256, in two alternating rounds. A served feed took 191, 181 and 163 µs,
 side by side. So 64 is about even in memory, and 256 loses unless there are more feeds than writes.
@@ -94,3 +94,36 @@ alike. One run each on 6 pinned vCPUs; the figures for each write include an eig
 
 The default stays. Up to limit 16, pins save feeds about as many reads as they cost writes. Limit 4 saves 11% of the reads and misses both proof targets, and
 limit 64 costs 27% more. The run with embedded values had one stall of 3 s, whose cause I did not find; other work shared the disk.
+
+## Fewer pins, once frequent targets had copies
+
+Limit 4 had missed the proof targets before [copies](frequent-targets.md) existed, and nobody measured it again until 60 voters missed the write rate. Counting loads by their cause then gave
+a fifth to displaced posts and profile edits. Pins also enlarge the primary entry of most posts, so fewer of those fit the cache.
+[join-index.md](../docs/join-index.md#choosing-the-pin-settings) has the reads: 2.33 a write before, 1.90 at limit 4, and 1.75 without pins in the primary index and with the referrers taken from the scan.
+
+**The bundled schema now has limits of 4, 4 and 8, and no pins in the primary index.** Proof bytes of `BenchmarkFeed`, with the limits of `owner`, `quote` and `quote.owner`:
+
+| Workload, scale | Limits | Median | Mean | p99 | Liked pages, mean |
+|---|---|--:|--:|--:|--:|
+| `large-app`, 0.002 | 16, 16, 16 and the primary index | 3,611 | 5,363 | 32,210 | 24,675 |
+| | 4, 4, 4 | 5,319 | 7,789 | 53,340 | 38,748 |
+| | 4, 2, 8 | 5,277 | 7,736 | 53,340 | 38,741 |
+| | **4, 4, 8** | 5,257 | 7,698 | 53,340 | 38,748 |
+| `large-app`, 0.03 | 4, 4, 4 | 5,370 | 11,070 | 80,296 | 58,340 |
+| `many-quotes`, 0.5 | 16, 16, 16 and the primary index | 4,666 | 7,046 | 42,582 | 29,381 |
+| | 4, 4, 4 | 8,434 | 12,592 | 83,039 | 58,084 |
+| | 4, 16, 4 | 8,182 | 12,424 | 83,134 | 58,196 |
+| | 4, 2, 8 | 8,177 | 12,506 | 82,668 | 57,940 |
+| | 8, 4, 4 | 7,568 | 11,576 | 83,917 | 58,553 |
+| | **4, 4, 8** | 7,578 | 11,926 | 83,039 | 58,084 |
+| | 4, 4, 16 | 7,077 | 11,502 | 83,039 | 58,084 |
+
+With 4 on each path, `many-quotes` missed the median's target of 8 KB. I expected the limit of `quote` to decide that, but it is `quote.owner`: few posts have five quotes, and many authors have.
+Raising it rewrites more only when an often quoted author edits the profile. I had also feared that deeper trees would raise the median, but the paths to copies do not grow with the data.
+The p99 does, by 7 KB for each doubling, so `large-app` would reach 100 KB at about scale 0.2, or 400 million documents (an extrapolation). Pins in the primary index are the remedy, for 8% more reads.
+
+### Referrers from the scan
+
+The scan of `by_owner` returns whole entries, which hold the primary entry and the pins. So a displaced post, or one of an edited profile, needs no further lookup, and its primary leaf is no longer loaded at all.
+The first prototype marked such a document as loaded. That would have changed which lookups an exceeded allowance leaves unread, and so which writes a released log defers. A known value therefore
+takes part in the rounds like any other. It is not used while a schema change is pending, when the entries of one document can differ in their parts, and so in their work.

@@ -59,13 +59,14 @@ func clearList[T any](list *[]T) {
 
 // arena holds the memory of one block's execution. Nothing that outlives the block refers to it.
 type arena struct {
-	documentSlab  slab[document]
-	partSlab      slab[trie.Part]
-	valueSlab     slab[schema.Value]
-	byteSlab      slab[byte]
-	referrersSlab slab[referrers]
-	windowSlab    slab[store.ScanWindow]
-	keySlab       slab[[]byte]
+	documentSlab   slab[document]
+	partSlab       slab[trie.Part]
+	valueSlab      slab[schema.Value]
+	byteSlab       slab[byte]
+	referrersSlab  slab[referrers]
+	windowSlab     slab[store.ScanWindow]
+	keySlab        slab[[]byte]
+	entryValueSlab slab[trie.Value]
 	// scratch is valid until the next call of a method of execution.
 	scratch []byte
 }
@@ -78,6 +79,7 @@ func (a *arena) reset() {
 	a.referrersSlab.reset()
 	a.windowSlab.reset()
 	a.keySlab.reset()
+	a.entryValueSlab.reset()
 }
 
 // toMapKey returns key as a string without copying it. key must not change while a map holds it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -68,7 +69,7 @@ func TestUpgradeRemovesLargeArrayPinsInBoundedSteps(t *testing.T) {
 
 func TestSchemaThatAllowsAHugeDeletionIsRefused(t *testing.T) {
 	withLimit := func(text string, limit int) *schema.Schema {
-		return schematest.Parse(t, strings.ReplaceAll(text, `"pin_limit": 16`, fmt.Sprint(`"pin_limit": `, limit)))
+		return schematest.Parse(t, regexp.MustCompile(`"pin_limit": \d+`).ReplaceAllLiteralString(text, fmt.Sprint(`"pin_limit": `, limit)))
 	}
 	huge := withLimit(notesSchemaJSON, 256)
 	if err := state.CheckDeletionWork(nil, huge); !errors.Is(err, schema.ErrInvalidSchema) {

@@ -26,6 +26,9 @@ type document struct {
 	key        []byte
 	// primaryValue is the document's value in the primary index before the block.
 	primaryValue trie.Value
+	// knownPrimaryValue and knownPinnedValue, unless nil, are its values in the primary index and in the PinIndex, from a
+	// scan of another index. Loading it then reads no leaf.
+	knownPrimaryValue, knownPinnedValue trie.Value
 	// stored is the document before the block, and current is the document so far.
 	stored, current version
 	// changedParts is the set of parts that differ between the two versions.

@@ -16,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/schema/schematest"
+	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
 // readCounts counts the disk reads of a store. A single read is one of a lone lookup or scan, which overlaps with no other.
@@ -135,4 +136,33 @@ func TestUsageCountersAreReadInBatches(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The stored referrers of an edited profile are whole in the scanned index, so their primary entries and pins need no read.
+func TestScannedReferrersAreNotReadAgain(t *testing.T) {
+	t.Parallel()
+	const authorCount, postCount = 8, 4
+	s := schematest.Parse(t, socialschema.JSON)
+	seed := newFixture(t, s, state.Options{})
+	var documents []schema.Document
+	var edits []*write.Signed
+	for author := range authorCount {
+		owner := fmt.Sprint("author", author)
+		for index := range postCount {
+			// No leaf holds two posts.
+			post := fields{"id": fmt.Sprint(owner, "-", index), "owner": owner, "topic": "t", "text": strings.Repeat("x", 9000), "created_at": time.Unix(int64(index), 0)}
+			documents = append(documents, seed.encodeDocument("posts", post))
+		}
+		edits = append(edits, seed.signWrite("admin", seed.newPut("profiles", fields{"id": owner, "owner": owner, "name": "new", "bio": ""})))
+	}
+	f := newFixture(t, s, state.Options{}, documents...)
+	f.executeBlock()
+	f.reopenOnDisk(t)
+	startCount := f.store.GetStatistics().PageLoadCount
+	f.executeBlock(edits...)
+	const changedLeafCount = 2 * authorCount * postCount
+	if loadCount := f.store.GetStatistics().PageLoadCount - startCount; loadCount < changedLeafCount || loadCount > changedLeafCount*5/4 {
+		t.Errorf("the block loaded %d leaves, expected the %d that it changes and a few others", loadCount, changedLeafCount)
+	}
+	f.checkRoot()
 }

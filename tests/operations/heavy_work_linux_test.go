@@ -81,7 +81,7 @@ func startSmallReplica(b *testing.B) *fixture {
 
 // BenchmarkBlocksAtTheWorkLimit has 16 accounts write and delete empty posts, each of which moves a post of 16 KiB across a pin limit.
 func BenchmarkBlocksAtTheWorkLimit(b *testing.B) {
-	const postCount, targetCount, batchSize = 16_000, 1000, 250
+	const postCount, targetCount, batchSize = 16_000, 4000, 250
 	f := startSmallReplica(b)
 	keys := f.createAccounts(16)
 	newQuote := func(id, owner string, number, textBytes int) proofjoin.Operation {

@@ -67,6 +67,7 @@ func listJoinIndexOptions() []joinIndexOption {
 		{"none", func(posts, _ *collection) { posts.Embedded, posts.Pins = nil, nil }},
 		{"embedded", func(posts, _ *collection) { posts.Pins = nil }},
 		{"pins_4", setPins(4, 4, "by_topic", "by_owner")},
+		{"pins_4_with_primary", setPins(4, 4, "primary", "by_topic", "by_owner")},
 		{"pins_16", setPins(16, 16, "by_topic", "by_owner")},
 		{"pins_64", setPins(64, 64, "by_topic", "by_owner")},
 		{"owner_64_quote_4", setPins(64, 4, "by_topic", "by_owner")},

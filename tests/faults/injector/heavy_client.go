@@ -14,7 +14,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/protocol/manifest"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
-	"github.com/proofjoin/proofjoin/social/socialschema"
 	"github.com/proofjoin/proofjoin/tests/faults/history"
 	"github.com/proofjoin/proofjoin/tests/faults/traffic"
 )
@@ -54,7 +53,7 @@ type writer struct {
 }
 
 func newHeavyClient(ctx context.Context, cluster *manifest.Manifest, adminKey *proofjoin.Key, recorder *history.Recorder) (*heavyClient, error) {
-	bundled, err := catalog.ParsePublic([]byte(socialschema.JSON))
+	bundled, err := catalog.ParsePublic([]byte(testbedSchemaJSON))
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package injector
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -16,6 +17,11 @@ import (
 
 // pinLimit is the number of referrers of one target that carry a copy of it.
 const pinLimit = 16
+
+// testbedSchemaJSON is the bundled schema with pinLimit on each path and with pins in the primary index, so that a write rewrites more.
+var testbedSchemaJSON = strings.Replace(
+	regexp.MustCompile(`"pin_limit": \d+`).ReplaceAllLiteralString(socialschema.JSON, fmt.Sprint(`"pin_limit": `, pinLimit)),
+	`"indexes": ["by_topic"`, `"indexes": ["primary", "by_topic"`, 1)
 
 // largeNoteBytes gives a note with the most tags 17 MB of entries.
 const largeNoteBytes = 66_000
@@ -158,8 +164,8 @@ func (r *round) getHeavyClientWithNotes() (*heavyClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	end := strings.LastIndex(socialschema.JSON, "]")
-	extended, err := catalog.ParsePublic([]byte(socialschema.JSON[:end] + "," + notesCollection + socialschema.JSON[end:]))
+	end := strings.LastIndex(testbedSchemaJSON, "]")
+	extended, err := catalog.ParsePublic([]byte(testbedSchemaJSON[:end] + "," + notesCollection + testbedSchemaJSON[end:]))
 	if err != nil || extended.Hash == heavy.schema.Hash {
 		return heavy, err
 	}

@@ -18,7 +18,6 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
-	"github.com/proofjoin/proofjoin/social/socialschema"
 	"github.com/proofjoin/proofjoin/tests/faults/history"
 	"github.com/proofjoin/proofjoin/tests/faults/traffic"
 )
@@ -56,7 +55,7 @@ type testbed struct {
 func (b *testbed) start(ctx context.Context) (err error) {
 	directory := filepath.Join(b.Directory, "cluster")
 	// The public schema has no quotas, which would refuse a part of an overload.
-	if b.schema, err = catalog.ParsePublic([]byte(socialschema.JSON)); err != nil {
+	if b.schema, err = catalog.ParsePublic([]byte(testbedSchemaJSON)); err != nil {
 		return err
 	}
 	err = cluster.Init(ctx, cluster.InitOptions{Directory: directory, SchemaJSON: b.schema.JSON, Replicas: b.ReplicaCount, Settings: b.Settings, Genesis: b.Dataset.Genesis})
