@@ -27,6 +27,7 @@ type Reader struct {
 
 // ListSubtrees cuts tree into its largest pages with at most maxBytes of keys and values below them, or leaves, in key order.
 func (r *Reader) ListSubtrees(tree formatv1.Tree, maxBytes uint64) (subtrees []Page, err error) {
+	defer r.records.Trim()
 	roots, err := decodeChildren(tree.RootItem)
 	if err != nil {
 		return nil, fmt.Errorf("%w: root of tree %q: %w", segment.ErrCorrupt, tree.Name, err)
@@ -40,6 +41,7 @@ func (r *Reader) ListSubtrees(tree formatv1.Tree, maxBytes uint64) (subtrees []P
 
 // VisitEntries calls visit with the entries below subtree in key order. Its arguments are valid during the call.
 func (r *Reader) VisitEntries(subtree Page, visit func(key []byte, value trie.Value) error) error {
+	defer r.records.Trim()
 	r.leaves = r.leaves[:0]
 	batchBytes := uint64(0)
 	if err := r.visitPages([]Page{subtree}, 0, func(leaf Page) error {

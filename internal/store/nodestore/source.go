@@ -216,9 +216,9 @@ func (s *source) loadLeaves(loads []leafLoad) error {
 	return group.Wait()
 }
 
-// getBatchLength returns how many of loads share a buffer, which is on the Go heap until all of them are decoded.
+// getBatchLength returns how many of loads share a buffer, which is held until all of them are decoded.
 func getBatchLength(loads []leafLoad) int {
-	const targetBatchBytes = 128 << 10 // With their padding, the reads then fit in the buffer that a segment.Reader keeps.
+	const targetBatchBytes = 128 << 10 // With their padding, the reads then fit in one buffer of huge pages.
 	totalBytes := 1
 	for _, load := range loads {
 		totalBytes += load.location.GetLength()

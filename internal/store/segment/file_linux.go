@@ -16,6 +16,10 @@ func bypassCache(handle vfs.File) (readUnit int64, err error) {
 		return alignment, nil
 	}
 	_, err = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT)
+	if err == nil {
+		// Each read would check the access time. Only the file's owner may turn that off.
+		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT|unix.O_NOATIME)
+	}
 	// Whole sectors of 4 KiB would nearly triple the bytes of a usual record. Older kernels leave both fields 0.
 	var status unix.Statx_t
 	_ = unix.Statx(int(fd), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
@@ -29,3 +33,6 @@ func preallocate(handle vfs.File, length int64) error {
 	}
 	return os.NewSyscallError("fallocate", unix.Fallocate(int(handle.Fd()), 0, 0, length))
 }
+
+// adviseHugePages asks for transparent huge pages, which a kernel may refuse.
+func adviseHugePages(region []byte) { _ = unix.Madvise(region, unix.MADV_HUGEPAGE) }

@@ -8,3 +8,5 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 func bypassCache(vfs.File) (readUnit int64, err error) { return alignment, nil }
 func preallocate(vfs.File, int64) error                { return nil }
+
+func adviseHugePages([]byte) {}

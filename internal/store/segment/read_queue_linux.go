@@ -97,7 +97,7 @@ func (q *readQueue) close() error {
 	return err
 }
 
-// run fills the buffers of reads, which are on the heap, and shortens those that a file ends in.
+// run fills the buffers of reads, which are not on a stack, and shortens those that a file ends in.
 func (q *readQueue) run(batch *submission, reads []read) (err error) {
 	defer runtime.KeepAlive(reads)
 	_ = q.capacity.Acquire(context.Background(), int64(len(reads))) // It fails only with its context.

@@ -19,8 +19,6 @@ const (
 	MaxBatchLength = 32
 	// Records that are at most maxGapBytes apart share a read of at most maxMergedBytes.
 	maxGapBytes, maxMergedBytes = alignment, 128 << 10
-	// retainedBufferBytes is the largest buffer that a Reader keeps.
-	retainedBufferBytes = MaxBatchLength * 2 * alignment
 	// scanBytes is the length of the reads of Scan.
 	scanBytes = 1 << 20
 )
@@ -33,9 +31,9 @@ type read struct {
 	buffer []byte
 }
 
-// Reader reads batches of records, on one goroutine at a time. The zero value is ready for use.
+// Reader reads batches of records, on one goroutine at a time. The zero value is ready for use. Call Trim after the last read.
 type Reader struct {
-	memory []byte
+	buffer readBuffer
 	order  []int
 	reads  []read
 	// readIndexes holds the index in reads of each location, or -1.
@@ -82,15 +80,18 @@ func (r *Reader) ReadOnce(s *Set, locations []Location) ([][]byte, error) {
 	return r.contents[:len(locations)], nil
 }
 
-// Trim drops the references to buffers that only large records needed.
+// Trim ends the use of the last result, and returns its buffer.
 func (r *Reader) Trim() {
-	clear(r.reads[:cap(r.reads)])
+	r.buffer.release()
+	clear(r.reads)
+	r.reads = r.reads[:0]
 	clear(r.contents[:])
 }
 
 // planReads merges adjacent records into reads, and copies the records that are not written yet.
 func (r *Reader) planReads(s *Set, locations []Location) error {
-	r.order, r.reads = r.order[:0], r.reads[:0]
+	r.Trim()
+	r.order = r.order[:0]
 	for index := range locations {
 		r.order = append(r.order, index)
 	}
@@ -118,13 +119,8 @@ func (r *Reader) planReads(s *Set, locations []Location) error {
 	for index := range r.reads {
 		totalBytes += alignUp(r.reads[index].length)
 	}
-	if r.memory == nil {
-		r.memory = allocateAligned(retainedBufferBytes)
-	}
-	memory := r.memory
-	if totalBytes > cap(memory) {
-		memory = allocateAligned(totalBytes)
-	}
+	r.buffer = getReadArena().allocateBuffer(max(totalBytes, alignment))
+	memory := r.buffer.memory
 	for index := range r.reads {
 		length := r.reads[index].length
 		r.reads[index].buffer, memory = memory[:length], memory[alignUp(length):alignUp(length)]
