@@ -16,10 +16,10 @@
 
 enum { MAX_FILE_COUNT = 480, MEMORY_BYTES = 64 << 20, WRITE_BYTES = 256 << 10, ROUND_COUNT = 10 };
 
-// write_memory is 0 without writes, and otherwise 1 plus the kind of memory of one write for each 192 reads.
+// is_rounded extends each read to multiples of 4 KiB. write_memory is 0 without writes, and otherwise 1 plus the kind of memory of one write for each 192 reads.
 struct variant {
   const char *name;
-  int is_huge, alignment, read_bytes, has_no_atime, batch_length, depth, write_memory;
+  int is_huge, alignment, read_bytes, has_no_atime, batch_length, depth, write_memory, is_rounded;
   double seconds, submit_seconds;
   long read_count;
 } variants[] = {
@@ -31,7 +31,8 @@ struct variant {
     {"20K huge", 1, 512, 20480, 1, 32, 128},         {"32K small", 0, 512, 32768, 1, 32, 128},
     {"32K huge", 1, 512, 32768, 1, 32, 128},         {"5K small writes", 1, 512, 5120, 1, 32, 128, 1},
     {"5K huge writes", 1, 512, 5120, 1, 32, 128, 2}, {"5K small alone", 0, 512, 5120, 0, 1, 1},
-    {"5K huge alone", 1, 512, 5120, 1, 1, 1},
+    {"5K huge alone", 1, 512, 5120, 1, 1, 1},        {"5K huge rounded", 1, 512, 5120, 1, 32, 128, 0, 1},
+    {"20K huge rounded", 1, 512, 20480, 1, 32, 128, 0, 1},
 };
 
 static double get_seconds(void) {
@@ -73,6 +74,10 @@ int main(int argc, char **argv) {
           controls[count] = (struct iocb){.aio_fildes = fds[v->has_no_atime][file], .aio_nbytes = v->read_bytes,
               .aio_buf = (long)memory[v->is_huge] + slot++ % 512 * 32768, .aio_flags = IOCB_FLAG_RESFD, .aio_resfd = event_fd,
               .aio_offset = rand() % (file_bytes[file] - 65536) / v->alignment * v->alignment};
+          if (v->is_rounded) {
+            controls[count].aio_nbytes = (controls[count].aio_offset % 4096 + v->read_bytes + 4095) & -4096;
+            controls[count].aio_offset &= -4096;
+          }
         }
         if (v->write_memory && v->read_count % 192 == 0)
           controls[count++] = (struct iocb){.aio_fildes = scratch_fd, .aio_lio_opcode = IOCB_CMD_PWRITE, .aio_nbytes = WRITE_BYTES,
