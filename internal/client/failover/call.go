@@ -113,12 +113,13 @@ func (c *call) retry(now instant) (*attempt, instant) {
 
 // isRetryFree reports whether a retry is likely to succeed, or tests an idle endpoint. The network may have caused the long
 // penalties of all endpoints, as a captive portal does. An overloaded replica mixes successes with its refusals.
-// An old write outlasts an outage only if it reaches the next leader before the first receipt, as new calls do.
+// An old write outlasts an outage only if it reaches the next leader before the first receipt, as new calls do, and
+// asks for its result until the backlog has drained. The outage has emptied the budget by then.
 func (c *call) isRetryFree(target *endpoint, now instant) bool {
 	h := &target.health[c.class]
 	hasSucceeded := h.failureTime == 0 && c.last.Kind != Overloaded
-	awaitsLeader := c.class == Write && c.last.Kind == Unreachable && now-c.start >= 2*silenceTimeout
-	return target.isHealthy(c.class, now) || awaitsLeader || hasSucceeded || h.slotCount == 0 && now-h.failureTime >= maxBackoff
+	isOldWrite := c.class == Write && c.last.Kind <= Pending && !c.isShed(now) && now-c.start >= 2*silenceTimeout
+	return target.isHealthy(c.class, now) || isOldWrite || hasSucceeded || h.slotCount == 0 && now-h.failureTime >= maxBackoff
 }
 
 func (c *call) takeBackoff() time.Duration {

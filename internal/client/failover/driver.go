@@ -67,10 +67,13 @@ func (d *driver) run() (*Response, error) {
 // explain returns the error of a call whose context has ended with cause, or that a full queue has evicted.
 func (d *driver) explain(cause error) *Failure {
 	switch c := d.call; {
-	case c.isEvicted, c.worst == nil && len(d.exchanges) == 0:
+	case c.isEvicted, len(d.exchanges) == 0 && (c.queueElement != nil || c.reserved != nil):
 		return &Failure{Kind: Overloaded, Endpoint: localEndpoint, Err: fmt.Errorf("each endpoint has its limit of %d requests in flight", d.pool.config.MaxInFlight)}
 	case c.worst != nil:
 		return c.worst
+	case len(d.exchanges) == 0:
+		// The call began after its deadline, before the timer of its context had fired.
+		return &Failure{Kind: Unreachable, Endpoint: localEndpoint, Err: cause}
 	default:
 		return &Failure{Kind: Unreachable, Endpoint: d.exchanges[0].target.name, Err: cause}
 	}

@@ -232,9 +232,11 @@ export class Call<T> {
     const { failureTime, slotCount } = target.health[request.class];
     const isLikelyToSucceed = target.isHealthy(request.class, now) || (failureTime < 0 && this.lastKind !== "overloaded");
     const testsIdleEndpoint = slotCount === 0 && (failureTime < 0 || now - failureTime >= MAX_BACKOFF_MS);
-    // An old write outlasts an outage only if it reaches the next leader before the first receipt, as new calls do.
-    const awaitsLeader = request.class === "write" && this.lastKind === "unreachable" && now - this.start >= SEARCH_DELAY_MS;
-    this.isRetryPaid ||= isLikelyToSucceed || awaitsLeader || testsIdleEndpoint || table.spendBudget();
+    // An old write outlasts an outage only if it reaches the next leader before the first receipt, as new calls do, and
+    // asks for its result until the backlog has drained. The outage has emptied the budget by then.
+    const isTransient = KINDS.slice(0, KINDS.indexOf("pending") + 1).some((kind) => kind === this.lastKind);
+    const isOldWrite = request.class === "write" && isTransient && !this.isShed(now) && now - this.start >= SEARCH_DELAY_MS;
+    this.isRetryPaid ||= isLikelyToSucceed || isOldWrite || testsIdleEndpoint || table.spendBudget();
     const isAlone = this.pending.length === 0;
     if (!this.isRetryPaid && isAlone && this.isShed(now) && this.worst) throw this.getFinalError(this.worst.error, now);
     if (!this.isRetryPaid) this.retryTime = now + this.takeBackoffMs();
