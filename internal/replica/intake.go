@@ -40,7 +40,7 @@ type signaturePrefix [ed25519.SignatureSize / 2]byte
 
 // intake checks the writes that clients submit to this replica, from the cheapest check to the most
 // expensive: the header, the account's key, the signature, the operations. It remembers their bytes
-// while their requests wait, so that each signature is checked once although it comes back in a block.
+// while their requests wait, so that each signature is checked once although it comes back in a hedge and in a block.
 type intake struct {
 	clusterID  certificate.ClusterID
 	verifier   *write.Verifier
@@ -48,7 +48,8 @@ type intake struct {
 	// unauthorized limits the writes that will probably be rejected for their key.
 	unauthorized *rate.Limiter
 
-	mutex    sync.Mutex
+	mutex sync.Mutex
+	// verified has the bytes of each write in the last request that has brought it, until that ends.
 	verified map[signaturePrefix][]byte
 }
 
@@ -71,15 +72,16 @@ func (i *intake) hold(getRoot func() *Root, encoded [][]byte, admission Admissio
 	if err != nil {
 		return nil, nil, err
 	}
+	unverified, headers := i.omitHeld(admitted, headers)
 	validCount, err := i.signatures.check(headers)
 	if err != nil {
 		return nil, nil, err
 	}
-	if validCount < len(admitted) {
-		return nil, nil, api.Refusef(api.BadRequest, "write %d: the signature is not valid for cluster %s", admitted[validCount].index, i.clusterID)
+	if validCount < len(unverified) {
+		return nil, nil, api.Refusef(api.BadRequest, "write %d: the signature is not valid for cluster %s", unverified[validCount].index, i.clusterID)
 	}
-	forwarded := make([][]byte, len(admitted))
-	for position, pending := range admitted {
+	forwarded := make([][]byte, len(unverified))
+	for position, pending := range unverified {
 		forwarded[position] = pending.data
 	}
 	for position := 0; position < len(forwarded); admission.Release() {
@@ -87,23 +89,46 @@ func (i *intake) hold(getRoot func() *Root, encoded [][]byte, admission Admissio
 			return nil, nil, err
 		}
 		if position, err = decodeChunk(forwarded, position, write.Validate); err != nil {
-			return nil, nil, refuseMalformedWrite(admitted[position].index, forwarded[position], err)
+			return nil, nil, refuseMalformedWrite(unverified[position].index, forwarded[position], err)
 		}
 	}
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	for _, data := range forwarded {
-		i.verified[getSignaturePrefix(data)] = data
+	for _, pending := range admitted {
+		i.verified[getSignaturePrefix(pending.data)] = pending.data
 	}
 	return keys, admitted, nil
 }
 
-// release forgets the writes of a request that has ended.
+// omitHeld returns the writes that no other request holds, and their headers. While the backlog of an outage
+// drains, hedges bring each write about four times.
+func (i *intake) omitHeld(admitted []*pendingWrite, headers []*write.Signed) (unverified []*pendingWrite, unverifiedHeaders []*write.Signed) {
+	unverified, unverifiedHeaders = make([]*pendingWrite, 0, len(admitted)), headers[:0]
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for position, pending := range admitted {
+		if !i.isHeldLocked(pending.data) {
+			unverified, unverifiedHeaders = append(unverified, pending), append(unverifiedHeaders, headers[position])
+		}
+	}
+	return unverified, unverifiedHeaders
+}
+
+// isHeldLocked accepts any bytes, and needs the mutex.
+func (i *intake) isHeldLocked(data []byte) bool {
+	held, isFound := i.verified[getSignaturePrefix(data)]
+	return isFound && bytes.Equal(held, data)
+}
+
+// release forgets the writes of a request that has ended, unless a later one holds them.
 func (i *intake) release(admitted []*pendingWrite) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	for _, pending := range admitted {
-		delete(i.verified, getSignaturePrefix(pending.data))
+		prefix := getSignaturePrefix(pending.data)
+		if held := i.verified[prefix]; held != nil && &held[0] == &pending.data[0] {
+			delete(i.verified, prefix)
+		}
 	}
 }
 
@@ -200,8 +225,7 @@ func (i *intake) verifyBlock(encoded [][]byte) []*write.Signed {
 	unknown := make([][]byte, 0, len(encoded))
 	i.mutex.Lock()
 	for index, data := range encoded {
-		held, isFound := i.verified[getSignaturePrefix(data)]
-		if isHeld[index] = isFound && bytes.Equal(held, data); !isHeld[index] {
+		if isHeld[index] = i.isHeldLocked(data); !isHeld[index] {
 			unknown = append(unknown, data)
 		}
 	}

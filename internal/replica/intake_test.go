@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -160,6 +161,33 @@ func TestBlockReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
 	i.release(held)
 	_, _, err = holdWrites(i, root, [][]byte{own, otherSignature})
 	if requireRefusalCode(t, err, api.BadRequest); len(i.verified) != 0 || !strings.Contains(err.Error(), "write 1:") {
+		t.Errorf("a bad signature gave error %v and left %d verified writes, expected index 1 and none", err, len(i.verified))
+	}
+}
+
+func TestHedgeReusesOnlyTheExactBytesOfAHeldWrite(t *testing.T) {
+	ann := manifest.GenerateKey("ann")
+	i, root, own := newIntake(certificate.ClusterID{}, 0), newAccountsRoot(t, ann), signWrite(t, ann).Bytes
+	var checkCount atomic.Int64
+	i.signatures.verifySignatures = func(writes []*write.Signed) []bool {
+		checkCount.Add(int64(len(writes)))
+		return i.verifier.VerifySignatures(writes)
+	}
+	go i.run(t.Context())
+	var held []*pendingWrite
+	for range 3 {
+		_, next, err := holdWrites(i, root, [][]byte{slices.Clone(own)})
+		if err != nil || len(next) != 1 || checkCount.Load() != 1 {
+			t.Fatalf("the error is %v with %d writes after %d checks, expected none, 1 and 1", err, len(next), checkCount.Load())
+		}
+		i.release(held)
+		held = next
+	}
+	otherSignature := slices.Clone(own)
+	otherSignature[len(own)-20]++
+	_, _, err := holdWrites(i, root, [][]byte{own, otherSignature})
+	requireRefusalCode(t, err, api.BadRequest)
+	if i.release(held); len(i.verified) != 0 || !strings.Contains(err.Error(), "write 1:") {
 		t.Errorf("a bad signature gave error %v and left %d verified writes, expected index 1 and none", err, len(i.verified))
 	}
 }
