@@ -22,8 +22,9 @@ const (
 	loopHedgeDelay                = 2 * time.Second
 	// lastingOverloadTime is how long an SDK retries refused writes.
 	lastingOverloadTime = 3 * time.Second
-	// loopSignatureShare is the part of a write's time that its signature check takes. A retry repeats it.
-	loopSignatureShare = 0.3
+	// loopSignatureShare is the part of a write's time that its signature check takes. A retry repeats it. A hedge
+	// takes only loopHedgeShare, because the intake still holds the write.
+	loopSignatureShare, loopHedgeShare = 0.3, 0.05
 )
 
 // closedLoop is a model with what clusterModel omits: the Queue and a Gate, clients that retry as docs/spec/transport.md
@@ -140,7 +141,11 @@ func (r *loopRun) startAttempt(call *loopCall) {
 	case !r.gate.MayAdmit(now, writes) || !r.gate.Admit(now, writes):
 		r.scheduleRetry(call)
 	default:
-		r.signatureTime = min(r.signatureTime+time.Duration(loopSignatureShare*float64(time.Second)/loopCapacity), time.Second)
+		share := loopSignatureShare
+		if call.requestEnd > r.now {
+			share = loopHedgeShare
+		}
+		r.signatureTime = min(r.signatureTime+time.Duration(share*float64(time.Second)/loopCapacity), time.Second)
 		call.requestEnd, call.nextAttempt = r.now+loopRequestTimeout, r.now+loopHedgeDelay
 		if !call.isCertified {
 			origin := Origin{RequestID: uint64(len(r.calls)), Deadline: toTime(call.start + callTimeout), IsLimited: r.gate.IsLimiting(now)}

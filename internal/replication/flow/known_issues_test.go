@@ -29,16 +29,9 @@ func TestKnownIssueCrashNearTheCapacityFailsWrites(t *testing.T) {
 	for _, current := range []struct {
 		load, coldCapacity int
 		isRefusalExpected  bool
-	}{{98, 100, true}, {90, 50, true}, {90, 100, false}, {50, 50, false}} {
+	}{{98, 100, false}, {90, 50, true}, {90, 100, false}, {50, 50, false}} {
 		if count := countRefusalsAfterACrash(current.load, current.coldCapacity); (count > 0) != current.isRefusalExpected {
 			t.Errorf("%d writes were refused, expected %+v", count, current)
 		}
-	}
-}
-
-// With retries, the backlog hardly drains, and is refused once the stall credit has decayed.
-func TestKnownIssueBacklogOfACrashFailsWritesLate(t *testing.T) {
-	if result := newCrash(0.7, 7*time.Second, 1).run(0); result.lastFailure < 2*callTimeout {
-		t.Errorf("the result is %+v, expected a failure %v after the outage while the known issue exists", result, 2*callTimeout)
 	}
 }

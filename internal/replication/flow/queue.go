@@ -32,14 +32,6 @@ const (
 	// would take, and each refusal costs a Gate a credit.
 	overloadWait   = 200 * time.Millisecond
 	overloadPeriod = time.Second
-	// A time of minStall or more without a certificate is added to burstWait, up to maxStall. Their sum
-	// is within the timeout of a client's call. While writes wait, the addition decays by 1/stallDecayDivisor of the elapsed
-	// time, so a load of up to 95% of the capacity recovers from a stall without a refusal. Otherwise it decays by all of that
-	// time: it is for the backlog of the stall, and would delay the first refusal of a later overload.
-	minStall, maxStall = time.Second, 7 * time.Second
-	stallDecayDivisor  = 20
-	// callTimeout is the default of the SDKs. A call with less time left has probably waited elsewhere for the difference.
-	callTimeout = 10 * time.Second
 	// rankResolution bounds how often an entry can move ahead.
 	rankResolution = 250 * time.Millisecond
 	// duplicatePeriod is the least time after its proposal for which a write is ignored if it arrives again.
@@ -141,10 +133,8 @@ type Queue struct {
 	maxBytes int
 	seed     maphash.Seed
 
-	mutex sync.Mutex
-	// lastCertificate is zero before the first. stallCredit was the addition to burstWait at creditTime.
-	lastCertificate, creditTime time.Time
-	stallCredit                 time.Duration
+	mutex    sync.Mutex
+	recovery recovery
 	termState
 }
 
@@ -161,8 +151,6 @@ type termState struct {
 	lastArrivalNumber, proposedOffset int64
 	// unexecuted holds the blocks with writes whose deferrals are still unknown, oldest first.
 	unexecuted []*unexecutedBlock
-	// hasWaitingWrites means that the last call of TakeBlock has left writes.
-	hasWaitingWrites bool
 	// hasNewDeferrals means that AddDeferred has queued a write since the last block.
 	hasNewDeferrals bool
 	// firstHeld is the first entry that the last block has omitted, or nil.
@@ -221,27 +209,7 @@ func (q *Queue) Clear() {
 func (q *Queue) ReportCertificate(now time.Time) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	gap := now.Sub(q.lastCertificate)
-	if gap >= minStall && !q.lastCertificate.IsZero() {
-		q.stallCredit, q.creditTime = min(max(gap, q.getStallCredit(now)), maxStall), now
-	}
-	if gap > 0 {
-		q.lastCertificate = now
-	}
-}
-
-func (q *Queue) getStallCredit(now time.Time) time.Duration {
-	decay := max(now.Sub(q.creditTime), 0)
-	if q.hasWaitingWrites {
-		decay /= stallDecayDivisor
-	}
-	return max(q.stallCredit-decay, 0)
-}
-
-// updateStallCredit follows each call of TakeBlock.
-func (q *Queue) updateStallCredit(now time.Time) {
-	q.stallCredit, q.creditTime = q.getStallCredit(now), now
-	q.hasWaitingWrites = len(q.byHash) > 0
+	q.recovery.addCertificate(now)
 }
 
 // Add queues the writes of a request, which it retains, and refuses those for which it has no memory.
@@ -335,8 +303,8 @@ func (q *Queue) getRank(from *request) int64 {
 	if from.origin.Deadline.IsZero() {
 		return from.arrival.UnixNano() / int64(rankResolution)
 	}
-	outage := q.getStallCredit(from.arrival)
-	if gap := from.arrival.Sub(q.lastCertificate); gap >= minStall && !q.isOverloaded {
+	outage := q.recovery.outage
+	if gap := from.arrival.Sub(q.recovery.lastCertificate); gap >= minStall && !q.isOverloaded {
 		outage = max(outage, min(gap, maxStall)) // It has not ended yet.
 	}
 	age := max(callTimeout-from.origin.Deadline.Sub(from.arrival), 0)
@@ -405,7 +373,6 @@ func (q *Queue) reorderAccounts(deferred []entry) {
 func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch Batch, refusals []Refusal) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	defer q.updateStallCredit(now)
 	if limit.Bytes <= 0 || limit.Work <= 0 {
 		return Batch{}, nil
 	}
@@ -419,8 +386,11 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		batch = q.takeAll(now, block)
 	} else {
 		// Some writes must wait or be refused, and the requests of the oldest would end before their certificate.
-		refusals = q.refuseOlder(now, burstWait+q.getStallCredit(now), refusals)
+		refusals = q.refuseOlder(now, burstWait+q.recovery.outage, refusals)
 		batch = q.takeByPriority(now, block, limit, maxBytes)
+	}
+	if q.recovery.outage > 0 {
+		q.recovery.addBlock(now, work.Sum(batch.Allowances), q.sumWorkWithoutBacklogs())
 	}
 	if len(block.accountHashes) > 0 {
 		q.unexecuted = append(q.unexecuted, block)
@@ -430,6 +400,16 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		q.isOverloaded = now.Sub(q.lastOverload) < overloadPeriod
 	}
 	return batch, refusals
+}
+
+// sumWorkWithoutBacklogs omits the accounts with a backlog, which delay no other write.
+func (q *Queue) sumWorkWithoutBacklogs() (total work.Units) {
+	for _, queued := range q.byPriority {
+		if queued.backlogOffset == 0 {
+			total += queued.allowance
+		}
+	}
+	return total
 }
 
 // takeAll keeps the order of arrival among accounts too.
@@ -517,7 +497,7 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 			}
 			q.remove(queued, true)
 			if q.lastRefusal = now; !isAccountOnly {
-				q.isOverloaded, q.lastOverload, q.stallCredit = true, now, 0
+				q.isOverloaded, q.lastOverload, q.recovery.outage = true, now, 0
 			}
 		}
 	}

@@ -66,7 +66,7 @@ func TestSmallWritesOfOtherAccountsPassBetweenTheSegmentsOfAWrite(t *testing.T) 
 
 func TestSplitStartsOverAfterADeferredWriteOvertakesIt(t *testing.T) {
 	d, large, deferred := newQueueDriver(), newLargeBatch("ann/large"), newLargeBatch("ann/deferred")
-	d.stallCredit, d.creditTime = maxStall, d.now
+	d.recovery.outage, d.recovery.start = maxStall, d.now
 	d.Add(d.now, Origin{}, large, KeyIndexes{})
 	executed := d.takeSegments(t, func(number int) {
 		if number == 2 {

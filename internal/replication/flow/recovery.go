@@ -1,0 +1,67 @@
+package flow
+
+import (
+	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/work"
+)
+
+const (
+	// A time of minStall or more without a certificate is an outage. It counts up to maxStall, which with
+	// burstWait is within callTimeout.
+	minStall, maxStall = time.Second, 7 * time.Second
+	// callTimeout is the default of the SDKs. A call with less time left has probably waited elsewhere for the difference.
+	callTimeout = 10 * time.Second
+	// drainCheckDelay is as late as possible, because a cold cache at half of the capacity at first drains no faster than a warm one at
+	// the capacity. The SDKs retry refused writes for about 4 s more, so the failures still end within callTimeout of the outage.
+	drainCheckDelay = callTimeout / 2
+	// maxDrainTime then lets the backlog of the longest outage pass up to about 90% of the capacity.
+	maxDrainTime = 6 * time.Second
+)
+
+// recovery extends the wait in a Queue by the length of the last outage, until the backlog of that has drained.
+//
+// A long backlog that hardly drains would fail calls at each later pause, for minutes. So it is checked once, drainCheckDelay
+// after the outage, and refused if it takes over maxDrainTime at the rate of the last burstWait.
+// See journal/flow-closed-loop.md.
+//
+// Invariant: the extension does not shrink with time, so a backlog that has passed the check is refused only if it grows.
+type recovery struct {
+	// lastCertificate is zero before the first.
+	lastCertificate time.Time
+	// outage is 0 unless a recovery is in progress. That began at start.
+	outage time.Duration
+	start  time.Time
+	// sampledWork is the allowances of the blocks after sampleStart.
+	sampleStart time.Time
+	sampledWork work.Units
+	isChecked   bool
+}
+
+// addCertificate ignores a time before the last one.
+func (r *recovery) addCertificate(now time.Time) {
+	gap := now.Sub(r.lastCertificate)
+	if gap >= minStall && !r.lastCertificate.IsZero() {
+		*r = recovery{outage: min(max(gap, r.outage), maxStall), start: now, sampleStart: now}
+	}
+	if gap > 0 {
+		r.lastCertificate = now
+	}
+}
+
+// addBlock takes the allowances of each block that had room, and those that it has left of the accounts without a backlog.
+func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units) {
+	elapsed := now.Sub(r.start)
+	if r.sampledWork += blockWork; elapsed <= drainCheckDelay-burstWait {
+		r.sampleStart, r.sampledWork = now, 0
+	}
+	if queuedWork == 0 && elapsed >= r.outage { // The last retries can follow that late.
+		r.outage = 0
+	}
+	if elapsed >= drainCheckDelay && !r.isChecked {
+		r.isChecked = true
+		if float64(queuedWork)*now.Sub(r.sampleStart).Seconds() > float64(r.sampledWork)*maxDrainTime.Seconds() {
+			r.outage = 0
+		}
+	}
+}

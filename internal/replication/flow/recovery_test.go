@@ -1,0 +1,55 @@
+package flow
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// The loads are 65 to 95% of the model's capacity. Its first certificate follows the outage by a few blocks.
+func TestFailuresEndSoonAfterACrashNearTheCapacity(t *testing.T) {
+	for _, load := range []float64{0.6, 0.7, 0.8, 0.875} {
+		for seed := range uint64(loopSeedCount) {
+			if result := newCrash(load, 7*time.Second, 1).run(seed); result.lastFailure > callTimeout+time.Second {
+				t.Errorf("load %v, seed %d: the result is %+v, expected no failure from 11s after the outage", load, seed, result)
+			}
+		}
+	}
+}
+
+// getFirstRefusalTime returns when the queue first refuses an account without a backlog after an outage, or 0 if it does not within a minute.
+// load writes arrive in each testInterval, also during the outage, and a block takes 100. One account adds importedCount.
+func getFirstRefusalTime(outage time.Duration, load, importedCount int) time.Duration {
+	d := newQueueDriver()
+	d.ReportCertificate(d.now)
+	d.now = d.now.Add(outage)
+	d.addRequest(listNames("importer/", importedCount)...)
+	d.addRequest(listNames("outage", load*int(outage/testInterval))...)
+	for elapsed := testInterval; elapsed < time.Minute; elapsed += testInterval {
+		d.addRequest(listNames(fmt.Sprint(elapsed), load)...)
+		if d.takeAfter(testInterval, 100); slices.ContainsFunc(d.lastRefusals, func(refusal Refusal) bool { return !refusal.IsAccountOnly }) {
+			return elapsed
+		}
+	}
+	return 0
+}
+
+func TestBacklogOfAnOutageIsRefusedEarlyOrNotAtAll(t *testing.T) {
+	for _, test := range []struct {
+		outage              time.Duration
+		load, importedCount int
+		isRefusalExpected   bool
+	}{
+		{7 * time.Second, 95, 0, true},
+		{7 * time.Second, 100, 0, true},
+		{7 * time.Second, 80, 0, false},
+		{7 * time.Second, 50, 9999, false},
+		{3 * time.Second, 100, 0, false},
+	} {
+		refusalTime := getFirstRefusalTime(test.outage, test.load, test.importedCount)
+		if (refusalTime > 0) != test.isRefusalExpected || refusalTime > drainCheckDelay+2*testInterval {
+			t.Errorf("%+v: the first refusal time is %v, expected 0 for none, or else at most 5.2s", test, refusalTime)
+		}
+	}
+}
