@@ -57,6 +57,7 @@ func (s *submission) finish(receipt Receipt, err error) {
 }
 
 // writeBatcher coalesces the writes of all sessions into requests, in the order of their arrival.
+// The accounts with a backlog get a request of their own.
 type writeBatcher struct {
 	client *Client
 	// mutex guards the fields below. batch has not been sent yet.
@@ -67,6 +68,7 @@ type writeBatcher struct {
 	timer      *time.Timer
 	// requestStarts has the time at which each unfinished request was sent.
 	requestStarts []time.Time
+	backlogs      accountBacklogs
 }
 
 func (b *writeBatcher) enqueue(pending *PendingWrite) *submission {
@@ -109,18 +111,27 @@ func (b *writeBatcher) getBatchDelay(now time.Time) time.Duration {
 
 // flush requires the mutex.
 func (b *writeBatcher) flush() {
-	if len(b.batch) > 0 {
-		batch, start := b.batch, time.Now()
-		b.requestStarts = append(b.requestStarts, start)
-		go func() {
-			b.client.sendBatch(b.client.background, batch, false)
-			b.mutex.Lock()
-			defer b.mutex.Unlock()
-			index := slices.Index(b.requestStarts, start)
-			b.requestStarts = slices.Delete(b.requestStarts, index, index+1)
-		}()
-	}
+	withoutBacklog, withBacklog := b.backlogs.add(b.batch)
+	b.startRequest(withoutBacklog)
+	b.startRequest(withBacklog)
 	b.batch, b.batchBytes = make([]*submission, 0, len(b.batch)), 0
+}
+
+// startRequest requires the mutex.
+func (b *writeBatcher) startRequest(batch []*submission) {
+	if len(batch) == 0 {
+		return
+	}
+	start := time.Now()
+	b.requestStarts = append(b.requestStarts, start)
+	go func() {
+		b.client.sendBatch(b.client.background, batch, false)
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		index := slices.Index(b.requestStarts, start)
+		b.requestStarts = slices.Delete(b.requestStarts, index, index+1)
+		b.backlogs.remove(batch)
+	}()
 }
 
 // sendBatch finishes every submission within Options.Timeout. The parts of a batch above the limit go one after

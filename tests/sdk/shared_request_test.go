@@ -10,7 +10,7 @@ import (
 
 // The interceptor models a replica, which answers a request once all its writes are decided or refused. The leader
 // holds those of a flooding account for floodDelay.
-func TestKnownIssueWritesOfASharedClientWaitForAFlood(t *testing.T) {
+func TestWritesOfASharedClientDoNotWaitForAFlood(t *testing.T) {
 	const floodCount, floodDelay, floodAccount = 200, 1500 * time.Millisecond, "flooding-account"
 	for name, sharesClient := range map[string]bool{"two clients": false, "one client": true} {
 		t.Run(name, func(t *testing.T) {
@@ -42,8 +42,8 @@ func TestKnownIssueWritesOfASharedClientWaitForAFlood(t *testing.T) {
 				start := time.Now()
 				_, err := client.NewSession().Write(t.Context(), cluster.admin, putProfile("ada", "Ada"))
 				requireSuccess(t, err)
-				if elapsed := time.Since(start); (elapsed >= floodDelay) != sharesClient {
-					t.Errorf("the other account's write took %v of simulated time, expected %v or more only with one client", elapsed, floodDelay)
+				if elapsed := time.Since(start); elapsed >= floodDelay/2 {
+					t.Errorf("the other account's write took %v of simulated time, expected less than %v", elapsed, floodDelay/2)
 				}
 			})
 		})
