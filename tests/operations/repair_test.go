@@ -1,7 +1,7 @@
 package operations
 
 import (
-	"errors"
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,6 +30,7 @@ func findLargestSegment(t *testing.T, process *cluster.Process) (largestPath str
 	return largestPath, largestBytes
 }
 
+// TestDifferentDamageOnEveryVoterIsRepairedInPlace destroys the parity too, so that the peers must supply the leaves.
 func TestDifferentDamageOnEveryVoterIsRepairedInPlace(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.InitOptions{Settings: config.Settings{CheckpointInterval: config.Duration(time.Second)}})
@@ -40,10 +41,10 @@ func TestDifferentDamageOnEveryVoterIsRepairedInPlace(t *testing.T) {
 	requireNoError(t, f.Stop())
 	for index, process := range f.Replicas {
 		path, byteCount := findLargestSegment(t, process)
-		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		content, err := os.ReadFile(path)
 		requireNoError(t, err)
-		_, err = file.WriteAt([]byte("damage"), byteCount*int64(1+index)/8)
-		requireNoError(t, errors.Join(err, file.Close()))
+		copy(content[byteCount*int64(1+index)/8:], "damage")
+		requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("parity\x00\x02"), []byte("damaged!")), 0o600))
 	}
 	clustertest.StartAll(t, f.Cluster)
 	f.requireAcknowledged(0, 1, 2, 3)
@@ -63,6 +64,25 @@ func TestDifferentDamageOnEveryVoterIsRepairedInPlace(t *testing.T) {
 	for _, process := range f.Replicas {
 		mustRunCommand(t, "check", "--dir", process.Directory)
 	}
+}
+
+func TestSoleVoterRepairsBadSectorsFromParity(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{CheckpointInterval: config.Duration(time.Second)}})
+	f.mustWriteProfiles(1000)
+	requireNoError(t, f.Stop())
+	path, _ := findLargestSegment(t, f.Replicas[0])
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	clear(content[:4096])
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	clustertest.StartAll(t, f.Cluster)
+	f.requireAcknowledged(0)
+	f.waitForStatus(0, "has repaired one segment", func(status api.Status) bool {
+		return status.Integrity != nil && status.Integrity.DamageFound == 1 && status.Integrity.DamagedSegments == 0
+	})
+	requireNoError(t, f.Stop())
+	mustRunCommand(t, "check", "--dir", f.Replicas[0].Directory)
 }
 
 func TestReplicaSyncsIfThePeersHaveChangedItsLostData(t *testing.T) {

@@ -139,9 +139,9 @@ func (f *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 // TestCleanerKeepsTheFilesWithinASmallDisk has a disk of 1.25 times the live records, which is less than garbageRatio allows.
 func TestCleanerKeepsTheFilesWithinASmallDisk(t *testing.T) {
-	const count, valueBytes = 2000, 10_000
+	const count, valueBytes = 6000, 10_000
 	g, fs := newGenerator(1), &smallFS{FS: vfs.NewMem(), totalBytes: count * valueBytes * 5 / 4}
-	store := openRandomValues(t, engine.Options{FS: fs, SegmentBytes: 128 << 10}, count, valueBytes)
+	store := openRandomValues(t, engine.Options{FS: fs, SegmentBytes: 1 << 20}, count, valueBytes)
 	stopWorkers(store)
 	fs.store.Store(store)
 	for round := range 800 {

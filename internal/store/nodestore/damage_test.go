@@ -96,7 +96,8 @@ func isPadding(content []byte, offset int) bool {
 }
 
 // TestFlippedByteNeverGivesWrongData damages each byte of each file in turn, and a sample of the padding. A load trusts the hashes in
-// a record, so this rests on the checksums. The cleaner must refuse the damage that a read meets, and not give it a new checksum.
+// a record, so this rests on the checksums. The cleaner must refuse the damage that a read meets, and not give it a new checksum,
+// unless parity restores it.
 func TestFlippedByteNeverGivesWrongData(t *testing.T) {
 	options := newSmallOptions()
 	options.CacheBytes = 1 << 20
@@ -111,7 +112,10 @@ func TestFlippedByteNeverGivesWrongData(t *testing.T) {
 			}
 			mask := byte(1 + g.IntN(255))
 			content[offset] ^= mask
-			options.FS = writeFiles(t, files)
+			withParity := writeFiles(t, files)
+			withoutParity := maps.Clone(files)
+			withoutParity[path] = hideParity(content)
+			options.FS = writeFiles(t, withoutParity)
 			content[offset] ^= mask
 			readErr := compareEntries(options, expected)
 			rewriteErr := rewriteStore(t, options)
@@ -120,8 +124,13 @@ func TestFlippedByteNeverGivesWrongData(t *testing.T) {
 					t.Fatalf("byte %d of %s XOR %#x: a step ended with %v after a read with %v, expected %v from all or no error", offset, path, mask, err, readErr, engine.ErrCorrupt)
 				}
 			}
-			if readErr != nil {
-				corruptionCount++
+			if readErr == nil {
+				continue
+			}
+			corruptionCount++
+			options.FS = withParity
+			if err := errors.Join(compareEntries(options, expected), rewriteStore(t, options), compareEntries(options, expected)); err != nil {
+				t.Fatalf("byte %d of %s XOR %#x: the error with intact parity is %v, expected none", offset, path, mask, err)
 			}
 		}
 	}

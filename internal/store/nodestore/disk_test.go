@@ -17,8 +17,8 @@ import (
 
 // TestCleaningBoundsTheDisk rewrites random entries until many times the state has been written.
 func TestCleaningBoundsTheDisk(t *testing.T) {
-	const entryCount = 3000
-	g, store := newGenerator(1), openStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: 2 << 20, SegmentBytes: 64 << 10})
+	const entryCount = 24_000
+	g, store := newGenerator(1), openStore(t, engine.Options{FS: vfs.NewMem(), CacheBytes: 16 << 20, SegmentBytes: 512 << 10})
 	// The test runs the evictor and the cleaner itself. A pass in the background would take its turn at a random time.
 	store.stopBackground()
 	store.workers.Wait()
@@ -40,7 +40,7 @@ func TestCleaningBoundsTheDisk(t *testing.T) {
 	saveEntries(g.Perm(entryCount))
 	const maxDiskBytes = 2 * entryCount * 1000
 	for store.GetStatistics().WrittenBytes < 4*maxDiskBytes {
-		if saveEntries(g.Perm(entryCount)[:30]); store.GetStatistics().DiskBytes > maxDiskBytes {
+		if saveEntries(g.Perm(entryCount)[:entryCount/100]); store.GetStatistics().DiskBytes > maxDiskBytes {
 			t.Fatalf("statistics are %+v, expected at most %d bytes on disk, twice the values", store.GetStatistics(), maxDiskBytes)
 		}
 	}

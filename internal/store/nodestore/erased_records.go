@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/store/diskread"
@@ -71,7 +72,7 @@ func (s *Store) zeroRecords(ctx context.Context, records []segment.Record, lastV
 	s.cleaner.wake.Send() // It calls dropExpired.
 	s.zeroedBytes.Add(countRecordBytes(records))
 	err := s.segments.ZeroRecords(records)
-	if diskread.IsMediaError(err) { // The next purge then finds the segment removed.
+	if errors.Is(err, engine.ErrCorrupt) || diskread.IsMediaError(err) { // The next purge then finds the segment removed.
 		s.repairer.reportDamage(records[0].Location.GetSegment(), err)
 	}
 	return err

@@ -218,6 +218,7 @@ func TestCleanerReportsDamageThatNoQueryRead(t *testing.T) {
 	requireNoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), 20)
 	requireNoError(t, errors.Join(err, file.Close()))
+	destroyParity(t, options.FS, "store/000000.segment")
 	requireErrorIs(t, rewriteSegments(t.Context(), store), engine.ErrCorrupt)
 	if count := store.GetStatistics().DamagedSegmentCount; count != 1 {
 		t.Errorf("DamagedSegmentCount is %d, expected 1 after the cleaner found damage", count)

@@ -71,7 +71,7 @@ func NewImporter(directory string, options engine.Options, root trie.Hash, manif
 	}
 	limits := getLimits(options)
 	i := &Importer{
-		segments: segments, limits: limits, leafLimits: limits.raiseLeafLimits(nil, transfer.SumTreeSizes(plans), options.CacheBytes), indexStream: segments.NewParityStream(),
+		segments: segments, limits: limits, leafLimits: limits.raiseLeafLimits(nil, transfer.SumTreeSizes(plans), options.CacheBytes), indexStream: segments.NewIndexStream(),
 		root: root, plans: plans, saved: saved, base: importBase{segments: segments, state: indexlog.State{Trees: saved.Trees}},
 		savedSegments: segments.ListSealed(), reopenSegments: func() (*segment.Set, error) { return openSegments(directory, options) },
 		results: make([][]*indexlog.Partition, len(plans)), needsWholeChunk: make([]bool, len(plans)),

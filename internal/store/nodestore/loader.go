@@ -42,7 +42,7 @@ func NewLoader(directory string, options engine.Options) (*Loader, error) {
 
 func newLoader(segments *segment.Set, options engine.Options) *Loader {
 	return &Loader{
-		segments: segments, options: options, limits: getLimits(options), indexStream: segments.NewParityStream(),
+		segments: segments, options: options, limits: getLimits(options), indexStream: segments.NewIndexStream(),
 		schema: schemaReader{entry: options.Schema}, trees: map[string]*TreeLoader{},
 	}
 }

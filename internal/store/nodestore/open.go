@@ -34,7 +34,7 @@ func OpenContext(ctx context.Context, directory string, options engine.Options) 
 	reads := new(engine.ReadScheduler)
 	s := &Store{
 		options: options, limits: getLimits(options), segments: segments,
-		indexStreams: indexlog.Streams{First: segments.NewParityStream(), Later: segments.NewParityStream()},
+		indexStreams: indexlog.Streams{First: segments.NewIndexStream(), Later: segments.NewIndexStream()},
 		hotStream:    segments.NewStream(), evictedStream: segments.NewStream(), coldStream: segments.NewStream(),
 		commitReaders: reads.NewPool(5), executionReaders: reads.NewDependentPool(4), proverReaders: reads.NewQueryPool(7),
 		lookupReaders: reads.NewPool(2), viewReaders: reads.NewPool(2), backgroundReaders: reads.NewPool(2),
@@ -172,7 +172,7 @@ func (s *Store) readPartition(readers *engine.ReaderPool, partition *indexlog.Pa
 		err = restore()
 	}
 	if diskread.IsMediaError(err) {
-		err = s.repairer.retryRead(s.background, restore)
+		err = s.repairer.retryRead(s.background, partition.Records[0].GetSegment(), restore)
 	}
 	if err != nil {
 		return err

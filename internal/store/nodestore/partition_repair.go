@@ -1,6 +1,7 @@
 package nodestore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sort"
@@ -22,11 +23,13 @@ import (
 const maxPieceBytes = 1 << 20
 
 // readIndexRecords returns the records of partition. It restores a damaged one from its parity, and otherwise returns that damage.
-func readIndexRecords(partition *indexlog.Partition, read, restore func(segment.Location) ([]byte, error)) (contents [][]byte, err error) {
+func readIndexRecords(
+	partition *indexlog.Partition, read func(segment.Location) ([]byte, error), restore func(context.Context, segment.Location) ([]byte, error),
+) (contents [][]byte, err error) {
 	for _, location := range partition.Records {
 		content, readErr := read(location)
 		if errors.Is(readErr, engine.ErrCorrupt) {
-			if restored, restoreErr := restore(location); restoreErr == nil {
+			if restored, restoreErr := restore(context.Background(), location); restoreErr == nil {
 				content, readErr = restored, nil
 			}
 		}

@@ -48,6 +48,7 @@ func putValue(t *testing.T, store *Store, tree, text string) *Snapshot {
 func TestPurgeErasesTheUncommittedTailOfASegment(t *testing.T) {
 	const text = "taken-down text"
 	options := newSmallOptions()
+	options.SegmentBytes = 64 << 10 // A checkpoint's parity must not fill the segment.
 	store := openStore(t, options)
 	putValue(t, store, "other", "kept")
 	requireNoError(t, errors.Join(evictLeaves(t.Context(), store, 0), store.Checkpoint(store.Latest(), nil)))

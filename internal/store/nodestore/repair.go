@@ -22,13 +22,15 @@ import (
 const (
 	// fetchTimeout bounds the wait for the peers, for one leaf or one piece of a partition.
 	fetchTimeout = 5 * time.Second
+	// restoreDelay is how long the peers have for a leaf before its parity is read too.
+	restoreDelay = 100 * time.Millisecond
 	// The pause between two attempts of a fetch, and of the rewrite of a segment, doubles up to these.
 	maxFetchDelay, maxRewriteDelay = 500 * time.Millisecond, time.Minute
 )
 
 var errNoPeer = errors.New("the store has no peer")
 
-// repairer removes damage in two independent steps. A reader that meets a damaged leaf takes its entries from a peer, and
+// repairer removes damage in two independent steps. A reader that meets a damaged leaf takes its entries from a peer or from parity, and
 // continues. Any damage also marks its segment: the cleaner rewrites the leaves, and a checkpoint the partitions, which are
 // in memory, and then removes the file. That covers dead records, footers and the index alike. See journal/repair.md.
 type repairer struct {
@@ -116,9 +118,8 @@ func (s *Store) readRecordOnce(location segment.Location) ([]byte, error) {
 	return bytes.Clone(contents[0]), nil
 }
 
-// readStoredLeaf returns the verified entries of the saved stub from its record, and reports its damage.
-func (r *repairer) readStoredLeaf(kind trie.Kind, stub *node.Stub) ([]trie.Leaf, error) {
-	location := stub.GetLocation()
+// readStoredLeaf returns the verified entries of the saved stub from its record at location, and reports its damage.
+func (r *repairer) readStoredLeaf(kind trie.Kind, stub *node.Stub, location segment.Location) ([]trie.Leaf, error) {
 	content, err := r.store.readRecord(location)
 	if err != nil {
 		return nil, err
@@ -130,9 +131,13 @@ func (r *repairer) readStoredLeaf(kind trie.Kind, stub *node.Stub) ([]trie.Leaf,
 	return entries, err
 }
 
-// retryRead repeats read during an outage of the disk. All reads share the deadline of the first that has failed, so lasting
-// damage costs one wait, however many records it covers. A successful retry or the repair of all damage resets that deadline.
-func (r *repairer) retryRead(ctx context.Context, read func() error) error {
+// retryRead repeats read, of the segment with this number, during an outage of the disk. All reads share the deadline of the first that has
+// failed, so lasting damage costs one wait, however many records it covers. A successful retry or the repair of all damage resets that
+// deadline. So does the first failure of another segment, unless it follows so soon that it belongs to the same damage.
+func (r *repairer) retryRead(ctx context.Context, number uint32, read func() error) error {
+	if last := r.retryDeadline.Load(); r.store.space.markRetried(number) && last != nil && time.Since(*last) > diskread.RetryDuration {
+		r.retryDeadline.CompareAndSwap(last, nil)
+	}
 	deadline := time.Now().Add(diskread.RetryDuration)
 	if !r.retryDeadline.CompareAndSwap(nil, &deadline) {
 		deadline = *cmp.Or(r.retryDeadline.Load(), &deadline)
@@ -150,37 +155,75 @@ func (r *repairer) retryRead(ctx context.Context, read func() error) error {
 // batch whose read has failed with ErrCorrupt, because it holds a pin and so must not wait for a peer.
 func (r *repairer) checkLeaf(kind trie.Kind, stub *node.Stub) {
 	if !r.store.space.isDamaged(stub.GetLocation().GetSegment()) {
-		_, _ = r.readStoredLeaf(kind, stub)
+		_, _ = r.readStoredLeaf(kind, stub, stub.GetLocation())
 	}
 }
 
-// recoverLeaf returns the verified entries of the saved stub, from its record or else from a peer. It is for each leaf of a batch
+// recoverLeaf returns the verified entries of the saved stub, from its record, a peer or its parity. It is for each leaf of a batch
 // whose read has failed with ErrCorrupt. If shouldRetry is set, it asks the peers until fetchTimeout, because they may be behind or restarting.
 func (r *repairer) recoverLeaf(ctx context.Context, tree treeKey, stub *node.Stub, shouldRetry bool) (entries []trie.Leaf, err error) {
-	entries, damage := r.readStoredLeaf(tree.kind, stub)
+	location := stub.GetLocation() // The repair of its segment may move the record meanwhile.
+	entries, damage := r.readStoredLeaf(tree.kind, stub, location)
 	if !errors.Is(damage, engine.ErrCorrupt) {
 		return entries, damage
 	}
-	request := subtreeRequest{tree: tree, label: stub.GetLabel(), hash: stub.Hash, byteCount: uint64(stub.ByteCount)}
-	entries, fetchErr := r.fetchSubtree(ctx, &request, shouldRetry, func(received []trie.Leaf) ([]trie.Leaf, error) {
-		// The peer's record may have the same entries as the damaged one.
-		var allocator node.HeapAllocator
-		defer runtime.KeepAlive(&allocator)
-		content := new(leaf.Encoder).EncodeRecord(nil, tree.name, buildSubtree(&allocator, tree.kind, received))
-		return new(leaf.Decoder).DecodeEntries(stub, content, tree.kind)
-	})
+	entries, fetchErr := r.fetchOrRestoreLeaf(ctx, tree, stub, location, shouldRetry)
 	if fetchErr == nil {
 		return entries, nil
 	}
 	if diskread.IsMediaError(damage) {
-		if damage = r.retryRead(ctx, func() (err error) {
-			entries, err = r.readStoredLeaf(tree.kind, stub)
+		if damage = r.retryRead(ctx, location.GetSegment(), func() (err error) {
+			entries, err = r.readStoredLeaf(tree.kind, stub, stub.GetLocation())
 			return err
 		}); !errors.Is(damage, engine.ErrCorrupt) {
 			return entries, damage
 		}
 	}
 	return nil, wrapUnrepaired(tree, damage, fetchErr)
+}
+
+// fetchOrRestoreLeaf asks the peers, and reads the parity of the leaf's record once they have failed or after restoreDelay. The first
+// success ends the other. A peer's answer is a few KB, whereas parity takes the whole stripe, whose bad sectors may be slow. The error is the fetch's.
+func (r *repairer) fetchOrRestoreLeaf(ctx context.Context, tree treeKey, stub *node.Stub, location segment.Location, shouldRetry bool) ([]trie.Leaf, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var fetched []trie.Leaf
+	var fetchErr error
+	fetchDone := make(chan struct{})
+	go func() {
+		defer close(fetchDone)
+		if fetched, fetchErr = r.fetchLeaf(ctx, tree, stub, shouldRetry); fetchErr == nil {
+			cancel()
+		}
+	}()
+	select {
+	case <-fetchDone:
+	case <-time.After(restoreDelay):
+	}
+	var restored []trie.Leaf
+	content, err := r.store.segments.RestoreRecord(ctx, location)
+	if err == nil {
+		restored, err = new(leaf.Decoder).DecodeEntries(stub, content, tree.kind)
+	}
+	if err == nil {
+		cancel()
+	}
+	<-fetchDone // It reads stub.
+	if err == nil {
+		return restored, nil
+	}
+	return fetched, fetchErr
+}
+
+func (r *repairer) fetchLeaf(ctx context.Context, tree treeKey, stub *node.Stub, shouldRetry bool) ([]trie.Leaf, error) {
+	request := subtreeRequest{tree: tree, label: stub.GetLabel(), hash: stub.Hash, byteCount: uint64(stub.ByteCount)}
+	return r.fetchSubtree(ctx, &request, shouldRetry, func(received []trie.Leaf) ([]trie.Leaf, error) {
+		// The peer's record may have the same entries as the damaged one.
+		var allocator node.HeapAllocator
+		defer runtime.KeepAlive(&allocator)
+		content := new(leaf.Encoder).EncodeRecord(nil, tree.name, buildSubtree(&allocator, tree.kind, received))
+		return new(leaf.Decoder).DecodeEntries(stub, content, tree.kind)
+	})
 }
 
 // wrapUnrepaired does not wrap fetchErr, which describes a peer.

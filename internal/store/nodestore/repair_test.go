@@ -65,15 +65,34 @@ func scrubAndRepair(t *testing.T, store *Store) {
 	requireNoError(t, store.VerifySegments(t.Context()))
 }
 
-// damageLeaf overwrites a byte in the record of the leaf of key, in the tree "counted".
+// hideParity returns the content of a segment without the markers by which its parity is found.
+func hideParity(content []byte) []byte {
+	return bytes.ReplaceAll(content, []byte("parity\x00\x02"), []byte("damaged!"))
+}
+
+func destroyParity(t *testing.T, fs vfs.FS, segmentPath string) {
+	file, err := fs.OpenReadWrite(segmentPath, vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.WriteAt(hideParity(readSegments(t, fs)[segmentPath]), 0)
+	requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+}
+
+// damageLeaf is damageRecord that also destroys the parity, so that only a peer can supply the leaf.
 func damageLeaf(t *testing.T, store *Store, key []byte) {
+	destroyParity(t, store.options.FS, damageRecord(t, store, key))
+}
+
+// damageRecord overwrites a byte in the record of the leaf of key, in the tree "counted".
+func damageRecord(t *testing.T, store *Store, key []byte) (segmentPath string) {
 	var offset, number int64
 	_, err := fmt.Sscanf(nodetrie.FindStub(store.Latest().trees["counted"].getRoot(), key).GetLocation().String(), "offset %d of segment %d", &offset, &number)
 	requireNoError(t, err)
-	file, err := store.options.FS.OpenReadWrite(fmt.Sprintf("store/%06d.segment", number), vfs.WriteCategoryUnspecified)
+	segmentPath = fmt.Sprintf("store/%06d.segment", number)
+	file, err := store.options.FS.OpenReadWrite(segmentPath, vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
 	_, err = file.WriteAt([]byte{0xff}, offset+9)
 	requireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+	return segmentPath
 }
 
 func newNumberModel(count int) storetest.Model {
@@ -276,7 +295,7 @@ func TestUnreadableSectorDelaysNoReadIfAPeerHasIt(t *testing.T) {
 			expected, options, start := newNumberModel(100), newSmallOptions(), time.Now()
 			requireNoError(t, loadStore(t, options, expected).Close())
 			options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpFileReadAt && path.Base(op.Path) == "000000.segment" && op.Offset == 0 && (hasPeer || time.Since(start) < time.Second) {
+				if op.Kind == errorfs.OpFileReadAt && path.Base(op.Path) == "000000.segment" && (hasPeer || time.Since(start) < time.Second) {
 					return syscall.EIO
 				}
 				return nil
@@ -332,22 +351,42 @@ func TestScrubberKeepsItsRate(t *testing.T) {
 	})
 }
 
-// TestKnownIssueLeafVersionThatNoPeerRetainsIsNotRepaired has two stores at different checkpoints. Each loses another leaf, both of which
-// were rewritten between those. So neither can supply a whole state, although the newer one has a version of the older one's leaf.
-func TestKnownIssueLeafVersionThatNoPeerRetainsIsNotRepaired(t *testing.T) {
-	expected, keys := newNumberModel(100), [][]byte{getNumberKey(1), getNumberKey(90)}
-	older := loadStore(t, newSmallOptions(), expected)
+// TestLeafVersionThatNoPeerRetainsIsRepaired has two stores at different checkpoints. Each loses another leaf, both of which
+// were rewritten between those.
+func TestLeafVersionThatNoPeerRetainsIsRepaired(t *testing.T) {
+	models, keys := []storetest.Model{newNumberModel(100), newNumberModel(100)}, [][]byte{getNumberKey(1), getNumberKey(90)}
 	for _, key := range keys {
-		expected[1][string(key)] = trie.NewValue([]byte("later"))
+		models[1][1][string(key)] = trie.NewValue([]byte("later"))
 	}
-	stores := []*Store{older, loadStore(t, newSmallOptions(), expected)}
-	for index, store := range stores {
-		damageLeaf(t, store, keys[index])
-		requireNoError(t, store.Close())
+	var stores []*Store
+	for index, model := range models {
+		stores = append(stores, loadStore(t, newSmallOptions(), model))
+		damageRecord(t, stores[index], keys[index])
+		requireNoError(t, stores[index].Close())
 	}
 	for index, store := range stores {
 		peerFS := stores[1-index].options.FS
 		reopened := openStore(t, withPeers(store.options, func(request []byte) ([]byte, error) { return ReadSubtreeAt(peerFS, "store", request) }))
-		requireErrorIs(t, openView(t, reopened).Verify(t.Context()), engine.ErrUnrepaired)
+		requireNoError(t, openView(t, reopened).Verify(t.Context()))
+		newGenerator(1).checkSnapshot(t, reopened.Latest(), models[index])
+		scrubAndRepair(t, reopened)
 	}
+}
+
+func TestSilentPeerDelaysARestorationOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options := newSmallOptions()
+		options.FetchSubtree = func(ctx context.Context, _ []byte, _ func([]byte) error) error {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		store := loadStore(t, options, newNumberModel(100))
+		damageRecord(t, store, getNumberKey(1))
+		start := time.Now()
+		_, _, err := store.Latest().CopyValue("counted", getNumberKey(1))
+		if requireNoError(t, err); time.Since(start) != restoreDelay {
+			t.Errorf("the read took %v, expected %v", time.Since(start), restoreDelay)
+		}
+		waitUntilRepaired(t, store)
+	})
 }

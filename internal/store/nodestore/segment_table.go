@@ -39,6 +39,8 @@ type segmentUsage struct {
 	isRemoved  bool
 	// isDamaged asks the repairer to select the segment.
 	isDamaged bool
+	// isRetried means that a read of the segment has been repeated after an I/O error.
+	isRetried bool
 	// needsSearch means that the running purge has not found and planned the erasure of the segment's records yet.
 	needsSearch bool
 }
@@ -52,7 +54,7 @@ type segmentState struct {
 // getLiveBytes corrects and bounds the sum, because a location has only an upper bound of its record's length.
 func (s *segmentState) getLiveBytes() int64 {
 	roundingBytes := int64(float64(s.coarseBytes) * (1 - cmp.Or(s.coarseScale, 1)))
-	return min(s.leafBytes-roundingBytes+s.indexBytes, s.ByteCount)
+	return min(s.AddParity(s.leafBytes-roundingBytes+s.indexBytes), s.ByteCount)
 }
 
 func (s *segmentState) getDeadBytes() int64 { return s.ByteCount - s.getLiveBytes() }
@@ -173,6 +175,16 @@ func (t *segmentTable) markDamaged(number uint32) bool {
 	usage := t.getUsageLocked(number)
 	isNew := !usage.isDamaged && !usage.isRemoved
 	usage.isDamaged = true
+	return isNew
+}
+
+// markRetried reports whether the segment was not marked before.
+func (t *segmentTable) markRetried(number uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	usage := t.getUsageLocked(number)
+	isNew := !usage.isRetried
+	usage.isRetried = true
 	return isNew
 }
 

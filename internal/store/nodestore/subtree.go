@@ -3,6 +3,7 @@ package nodestore
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -165,14 +166,17 @@ func ReadSubtreeAt(fs vfs.FS, directory string, request []byte) ([]byte, error) 
 // subtreeSearch looks for the subtree of one request in several versions of its tree.
 type subtreeSearch struct {
 	subtreeRequest
-	keys                      trie.Range
-	readRecord, restoreRecord func(segment.Location) ([]byte, error)
-	decoder                   leaf.Decoder
+	keys          trie.Range
+	readRecord    func(segment.Location) ([]byte, error)
+	restoreRecord func(context.Context, segment.Location) ([]byte, error)
+	decoder       leaf.Decoder
 	// searchedHashes has the subtrees of the snapshots that were read in vain.
 	searchedHashes map[trie.Hash]bool
 }
 
-func newSubtreeSearch(request []byte, readRecord, restoreRecord func(segment.Location) ([]byte, error)) (*subtreeSearch, error) {
+func newSubtreeSearch(
+	request []byte, readRecord func(segment.Location) ([]byte, error), restoreRecord func(context.Context, segment.Location) ([]byte, error),
+) (*subtreeSearch, error) {
 	decoded, err := decodeSubtreeRequest(request)
 	if err != nil {
 		return nil, err

@@ -51,6 +51,26 @@ func TestUnreadableLeavesShareOneRetry(t *testing.T) {
 	})
 }
 
+func TestOutageIsRetriedWhileOtherDamageIsUnrepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		options, outageStart := newSmallOptions(), time.Now().Add(time.Minute)
+		requireNoError(t, loadStore(t, options, newNumberModel(3000)).Close())
+		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			elapsed := time.Since(outageStart)
+			if op.Kind == errorfs.OpFileReadAt && (path.Base(op.Path) == "000000.segment" || elapsed >= 0 && elapsed < time.Second) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		store := openStore(t, options)
+		_, _, err := store.Latest().CopyValue("counted", getNumberKey(0))
+		requireErrorIs(t, err, engine.ErrUnrepaired)
+		time.Sleep(time.Until(outageStart))
+		_, _, err = store.Latest().CopyValue("counted", getNumberKey(2999))
+		requireNoError(t, err)
+	})
+}
+
 func TestWaitingRepairDelaysNoExpiryCheckpointOrClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := openUnreadableStore(t, new(atomic.Bool))

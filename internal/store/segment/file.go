@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 )
 
 // file is one segment. While a stream appends to it, it is longer than its records, because a write that extends a file
@@ -35,8 +36,9 @@ type file struct {
 	// stream appends to the file. It is nil once all that the file will hold is written.
 	stream atomic.Pointer[Stream]
 
-	// unreadableSectors has the error of each offset that RestoreRecord could not read.
-	unreadableSectors sync.Map
+	// parityLock, of weight 1, is held while parity is used or replaced, and guards restorer. It precedes Set.commitMutex.
+	parityLock *semaphore.Weighted
+	restorer   restorer
 
 	// zeroMutex keeps a scan from reading a frame that is partly zeroed.
 	zeroMutex sync.RWMutex
@@ -55,7 +57,7 @@ type file struct {
 func (s *Set) newFile(handle vfs.File, number uint32) *file {
 	readUnit, err := bypassCache(handle)
 	s.logFallback("direct I/O is unavailable, so the kernel caches the state beside the replica's own cache", err)
-	return &file{File: handle, number: number, readUnit: readUnit, createdAt: s.writtenBytes.Load(), referenceCount: 1}
+	return &file{File: handle, number: number, readUnit: readUnit, createdAt: s.writtenBytes.Load(), referenceCount: 1, parityLock: semaphore.NewWeighted(1)}
 }
 
 func (s *Set) openFile(entry manifestEntry, allowsTruncated bool) (*file, error) {
@@ -149,7 +151,7 @@ func (s *Set) writeBuffer(next *buffer) error {
 	f.writeMutex.Lock()
 	defer f.writeMutex.Unlock()
 	if end > f.preallocatedBytes && !next.isLast && !f.isPreallocationFailed {
-		f.preallocatedBytes = max(end, s.GetSegmentBytes()) + writeBytes
+		f.preallocatedBytes = max(end, s.GetSegmentBytes()) + bufferBytes
 		if err := preallocate(f.File, f.preallocatedBytes); err != nil {
 			// The write may still fit on a full disk. The failed call may have taken all the free space.
 			s.logFallback("a segment could not be preallocated, so reads of it wait for appends", err)

@@ -14,7 +14,11 @@ type Record struct {
 	Location   Location
 	file       *file
 	frameBytes int
+	// parityOffset is the end of the record's stripe, or 0 if that has no parity, as in the segments of 39b53940.
+	parityOffset int64
 }
+
+func (r *Record) getEnd() int64 { return r.Location.getOffset() + int64(r.frameBytes) }
 
 // footer is the directory of a footer.
 type footer struct {
@@ -148,8 +152,16 @@ func (f *footer) readTable() (records []Record, err error) {
 		if frameBytes <= frameHeaderBytes {
 			table.Failf("record has %d bytes, expected more than %d", frameBytes, frameHeaderBytes)
 		}
-		records = append(records, Record{newLocation(f.file.number, int64(offset), frameBytes), f.file, frameBytes})
+		records = append(records, Record{newLocation(f.file.number, int64(offset), frameBytes), f.file, frameBytes, 0})
 		offset += frameBytes
+	}
+	// Only a parity frame leaves a gap of a sector or more.
+	nextOffset, parityOffset := f.frameOffsets[0], int64(0)
+	for index := len(records) - 1; index >= 0; index-- {
+		if end := records[index].getEnd(); nextOffset-end >= alignment {
+			parityOffset = alignUp(end)
+		}
+		records[index].parityOffset, nextOffset = parityOffset, records[index].Location.getOffset()
 	}
 	return records, getCorruption(&table)
 }

@@ -132,6 +132,7 @@ func readSegment(t *testing.T, set *Set, number uint32) []byte {
 
 // requireErased fails if the text of one of records is in its file, and removes them from the expected contents.
 func (m *footerModel) requireErased(records []Record) {
+	requireFreshParity(m.t, m.Set, records[0].Location.GetSegment())
 	data := readSegment(m.t, m.Set, records[0].Location.GetSegment())
 	for _, record := range records {
 		if bytes.Contains(data, m.contents[record.Location][:18]) {
@@ -351,11 +352,13 @@ func TestDamagedFooterNeverHidesARecord(t *testing.T) {
 	requireNoError(t, errors.Join(m.appendRecord(stream, 1, 9), m.Commit(nil, nil), m.appendRecord(stream, 1, 9), m.Seal()))
 	query, data := slices.Concat(slices.Collect(maps.Values(m.fingerprints))...), readSegment(t, m.Set, 0)
 	source, _ := m.findFile(0)
+	layout := newStripe(0, 1, leafShardsPerParity)
 	for offset, original := range data {
 		_, err := source.WriteAt([]byte{original ^ 1<<(offset%8)}, int64(offset))
 		requireNoError(t, err)
 		records, err := m.FindRecords(0, query)
-		if isInRecord := offset%alignment < frameHeaderBytes+18; isInRecord && len(records) != 2 || !isInRecord && !errors.Is(err, ErrCorrupt) {
+		isInFooter := offset%(len(data)/2) >= alignment+layout.getFrameBytes()
+		if !isInFooter && len(records) != 2 || isInFooter && !errors.Is(err, ErrCorrupt) {
 			t.Fatalf("damage at offset %d gives %d records and error %v, expected 2 or, in a footer, %v", offset, len(records), err, ErrCorrupt)
 		}
 		_, err = source.WriteAt([]byte{original}, int64(offset))

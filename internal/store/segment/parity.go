@@ -1,173 +1,151 @@
 package segment
 
 import (
-	"bytes"
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"math"
+	"slices"
 
-	"github.com/proofjoin/proofjoin/internal/store/diskread"
+	"github.com/klauspost/reedsolomon"
 )
 
-// A stream from NewParityStream pads each write of records, its stripe, to whole sectors, and follows it with a parity frame. That
-// has footerFlag, so a scan checks and skips it, and no footer lists it. Its content is:
+// Under writes, a record may be the only copy of its version in the cluster. So in NodeFormat a stream pads each write of records,
+// its stripe, to whole sectors, and follows it with a parity frame. That has footerFlag, so a scan checks and skips it, and no footer lists it.
 //
-//	parityMarker, the offset of the stripe in 8 bytes, the CRC-32C of each sector of the stripe in 4 bytes, and the columns
+//	header  parityMarker, the stripe's offset in 8 bytes, its sectors in 4, its shardsPerParity in 1, the CRC-32C of each data and
+//	        parity shard, and that of all these. It is in the frame's first sector
+//	shards  Reed-Solomon parity, by a Cauchy matrix over GF(2^8)
+//	header  a copy, at the same offset of the frame's last sector
 //
-// Column c of m is the XOR of the sectors whose index is c modulo m. So a stripe survives one damaged sector in each column, and
-// with that any run of up to m. Nothing depends on the parity frame's own checksum: that of the restored record decides.
+// A shard is one sector, unless a single record exceeds a write. A stripe survives the loss of as many shards as it has for parity,
+// and of one header. Nothing depends on the frame's own checksum: that of the restored record decides.
 //
-// Invariant: no record of such a stream is zeroed, because its column would keep its bytes. See journal/index-parity.md.
+// Invariant: ZeroRecords replaces the parity of the records that it erases, which would otherwise restore them. See journal/leaf-parity.md.
 const (
-	parityMarker      = "parity\x00\x01"
-	parityHeaderBytes = frameHeaderBytes + len(parityMarker) + 8
-	sectorsPerColumn  = 8
+	parityMarker = "parity\x00\x02"
+	// checksumsOffset is the position of the first checksum in the sector of a header.
+	checksumsOffset = frameHeaderBytes + len(parityMarker) + 8 + 4 + 1
+	// maxShardCount is the size of the field. Only a stripe with fewer data shards than minParityCount has less parity.
+	maxShardCount, minParityCount = 256, 10
+	// The data shards for each parity shard. A record of the index has the locations of many leaves, so it gets more parity.
+	leafShardsPerParity, indexShardsPerParity = 25, 8
 )
 
-// NewParityStream is NewStream for records of which no other store has a copy; see RestoreRecord. They take an eighth more space.
-func (s *Set) NewParityStream() *Stream {
-	stream := s.NewStream()
-	stream.lock()
-	defer stream.unlock()
-	stream.hasParity = true
-	return stream
+// getMaxDataCount returns the data shards of a full stripe.
+func getMaxDataCount(shardsPerParity int) int {
+	return maxShardCount * shardsPerParity / (shardsPerParity + 1)
 }
 
-func countColumns(sectorCount int) int {
-	return (sectorCount + sectorsPerColumn - 1) / sectorsPerColumn
-}
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
-// encodeParity returns the parity frame of stripe, which is whole sectors at offset, in memory for a direct write.
-func encodeParity(stripe []byte, offset int64) []byte {
-	sectorCount := len(stripe) / alignment
-	columnCount, columnsOffset := countColumns(sectorCount), parityHeaderBytes+crc32.Size*sectorCount
-	length := columnsOffset + columnCount*alignment
-	frame := allocateAligned(alignUp(length))[:length]
-	copy(frame[frameHeaderBytes:], parityMarker)
-	binary.LittleEndian.PutUint64(frame[frameHeaderBytes+len(parityMarker):], uint64(offset))
-	for index := range sectorCount {
-		sector, column := stripe[index*alignment:][:alignment], frame[columnsOffset+index%columnCount*alignment:][:alignment]
-		binary.LittleEndian.PutUint32(frame[parityHeaderBytes+crc32.Size*index:], crc32.Checksum(sector, castagnoli))
-		subtle.XORBytes(column, column, sector)
-	}
-	finishFrame(frame, footerFlag)
-	return frame
-}
-
-// RestoreRecord returns the content of a damaged record from the rest of its stripe. It returns ErrCorrupt if the record has
-// no parity, or too much damage. It changes no file.
-func (s *Set) RestoreRecord(location Location) ([]byte, error) {
-	source, err := s.findFile(location.GetSegment())
-	if err != nil {
-		return nil, err
-	}
-	return restoreRecord(location, func(sector []byte, offset int64) (int, error) {
-		// A read of a bad sector can take seconds, and many records share a stripe.
-		if failure, isUnreadable := source.unreadableSectors.Load(offset); isUnreadable {
-			return 0, failure.(error)
-		}
-		var count int
-		err := s.use(func() (err error) {
-			count, err = source.ReadAt(sector, offset)
-			return err
-		})
-		if diskread.IsMediaError(err) {
-			source.unreadableSectors.Store(offset, err)
-		}
-		return count, err
-	})
-}
-
-// sectorReader is io.ReaderAt for single sectors of a segment.
-type sectorReader func(sector []byte, offset int64) (int, error)
-
-// appendSector appends zeros for a sector that is unreadable or beyond the end of the file.
-func (r sectorReader) appendSector(destination []byte, offset int64) ([]byte, error) {
-	sector := allocateAligned(alignment)[:alignment]
-	_, err := r(sector, offset)
-	if diskread.IsMediaError(err) || err == io.EOF { //nolint:errorlint // io.ReaderAt does not wrap it.
-		err = nil
-	}
-	return append(destination, sector...), err
-}
-
-// stripe is the decoded parity frame of the sectors from offset on.
+// stripe is the layout of one write and of its parity frame. Its first three fields determine the others.
 type stripe struct {
-	read               sectorReader
-	offset             int64
-	checksums, columns []byte
+	offset                             int64
+	sectorCount, shardsPerParity       int
+	shardBytes, dataCount, parityCount int
 }
 
-func restoreRecord(location Location, read sectorReader) ([]byte, error) {
-	found, err := findStripe(location, read)
+func newStripe(offset int64, sectorCount, shardsPerParity int) stripe {
+	shardSectorCount := divideRoundingUp(sectorCount, getMaxDataCount(shardsPerParity))
+	dataCount := divideRoundingUp(sectorCount, shardSectorCount)
+	return stripe{
+		offset: offset, sectorCount: sectorCount, shardsPerParity: shardsPerParity, shardBytes: shardSectorCount * alignment,
+		dataCount: dataCount, parityCount: min(dataCount, max(minParityCount, divideRoundingUp(dataCount, shardsPerParity))),
+	}
+}
+
+// parseStripe returns the layout in the sector of a header. It does not verify the header's checksum.
+func parseStripe(header []byte) (_ stripe, isValid bool) {
+	marker, fields := header[frameHeaderBytes:][:len(parityMarker)], header[frameHeaderBytes+len(parityMarker):]
+	offset, sectorCount, shardsPerParity := binary.LittleEndian.Uint64(fields), binary.LittleEndian.Uint32(fields[8:]), int(fields[12])
+	if string(marker) != parityMarker || offset > math.MaxInt32 || offset%alignment != 0 || sectorCount == 0 || sectorCount > maxRecordBytes/alignment ||
+		shardsPerParity != leafShardsPerParity && shardsPerParity != indexShardsPerParity {
+		return stripe{}, false
+	}
+	return newStripe(int64(offset), int(sectorCount), shardsPerParity), true
+}
+
+// getEnd returns the offset of the parity frame.
+func (s *stripe) getEnd() int64 { return s.offset + int64(s.sectorCount)*alignment }
+
+func (s *stripe) getHeaderBytes() int {
+	return checksumsOffset + crc32.Size*(s.dataCount+s.parityCount+1)
+}
+
+// getCopyOffset returns the position in the frame of the sector with the second header.
+func (s *stripe) getCopyOffset() int { return alignment + s.parityCount*s.shardBytes }
+
+func (s *stripe) getFrameBytes() int { return s.getCopyOffset() + s.getHeaderBytes() }
+
+// getChecksum returns the bytes of header with the checksum of a shard, or with its own for the index after the last shard's.
+func getChecksum(header []byte, index int) []byte {
+	return header[checksumsOffset+crc32.Size*index:][:crc32.Size]
+}
+
+func setChecksum(header []byte, index int, data []byte) {
+	binary.LittleEndian.PutUint32(getChecksum(header, index), crc32.Checksum(data, castagnoli))
+}
+
+func hasChecksum(header []byte, index int, data []byte) bool {
+	return binary.LittleEndian.Uint32(getChecksum(header, index)) == crc32.Checksum(data, castagnoli)
+}
+
+func (s *stripe) isHeaderIntact(header []byte) bool {
+	return hasChecksum(header, s.dataCount+s.parityCount, header[frameHeaderBytes:s.getHeaderBytes()-crc32.Size])
+}
+
+func (s *stripe) newEncoder() reedsolomon.Encoder {
+	encoder, err := reedsolomon.New(s.dataCount, s.parityCount, reedsolomon.WithCauchyMatrix(), reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+	requireValidShards(err)
+	return encoder
+}
+
+// requireValidShards takes an error of the encoder that only wrong counts or lengths of shards cause, which newStripe excludes.
+func requireValidShards(err error) {
 	if err != nil {
-		return nil, fmt.Errorf("%v: %w", location, err)
+		panic(fmt.Sprintf("invalid stripe layout: %v", err))
 	}
-	firstIndex, skippedBytes := int(location.getOffset()-found.offset)/alignment, int(location.getOffset()%alignment)
-	var data []byte
-	for index := firstIndex; index < found.countSectors() && len(data) < skippedBytes+location.GetLength(); index++ {
-		if data, err = found.appendSector(data, index); err != nil {
-			return nil, err
-		}
-	}
-	content, err := parseFrame(data[skippedBytes:])
-	if err != nil {
-		return nil, fmt.Errorf("%v, restored from its parity: %w", location, err)
-	}
-	return content, nil
 }
 
-// findStripe searches for the first parity frame after the record at location, which is at most one write away.
-func findStripe(location Location, read sectorReader) (_ *stripe, err error) {
-	start := location.getOffset() &^ (alignment - 1)
-	var frame []byte
-	for end := start + alignment; end <= start+int64(max(writeBytes, alignUp(location.GetLength()))); end += alignment {
-		if frame, err = read.appendSector(frame[:0], end); err != nil {
-			return nil, err
-		}
-		rest, hasMarker := bytes.CutPrefix(frame[frameHeaderBytes:], []byte(parityMarker))
-		offset := int64(min(binary.LittleEndian.Uint64(rest), math.MaxInt64))
-		if !hasMarker || offset > start || offset%alignment != 0 || end-offset > maxRecordBytes+alignment {
-			continue
-		}
-		sectorCount := int(end-offset) / alignment
-		columnsOffset := parityHeaderBytes + crc32.Size*sectorCount
-		length := columnsOffset + countColumns(sectorCount)*alignment
-		if getFrameLength(frame) != length {
-			continue
-		}
-		for len(frame) < length && err == nil {
-			frame, err = read.appendSector(frame, end+int64(len(frame)))
-		}
-		if err != nil {
-			return nil, err
-		}
-		return &stripe{read, offset, frame[parityHeaderBytes:columnsOffset], frame[columnsOffset:length]}, nil
-	}
-	return nil, fmt.Errorf("%w: no parity follows the record", ErrCorrupt)
+// listShards returns the data shards and the parity shards. They share the memory of data and of frame, except for a last data shard that needs padding.
+func (s *stripe) listShards(data, frame []byte) [][]byte {
+	shards := slices.AppendSeq(make([][]byte, 0, s.dataCount+s.parityCount), slices.Chunk(data, s.shardBytes))
+	last := &shards[s.dataCount-1]
+	*last = append(*last, make([]byte, s.shardBytes-len(*last))...)
+	return slices.AppendSeq(shards, slices.Chunk(frame[alignment:s.getCopyOffset()], s.shardBytes))
 }
 
-func (s *stripe) countSectors() int { return len(s.checksums) / crc32.Size }
+// appendParity appends its parity frame to data, which is the stripe.
+func (s *stripe) appendParity(data []byte) []byte {
+	result := growAligned(data, s.getFrameBytes())[:len(data)+s.getFrameBytes()]
+	frame := result[len(data):]
+	clear(frame)
+	fields := binary.LittleEndian.AppendUint64(append(frame[:frameHeaderBytes], parityMarker...), uint64(s.offset))
+	_ = append(binary.LittleEndian.AppendUint32(fields, uint32(s.sectorCount)), byte(s.shardsPerParity))
+	shards := s.listShards(data, frame)
+	requireValidShards(s.newEncoder().Encode(shards))
+	for index, shard := range shards[:s.dataCount] {
+		setChecksum(frame, index, shard)
+	}
+	s.finishParity(frame, shards)
+	return result
+}
 
-// appendSector appends the sector with this index, which it computes from its column if its checksum is wrong.
-func (s *stripe) appendSector(destination []byte, index int) (_ []byte, err error) {
-	if destination, err = s.read.appendSector(destination, s.offset+int64(index)*alignment); err != nil {
-		return nil, err
+// finishParity completes frame, which has the parity of shards and the checksums of their data.
+func (s *stripe) finishParity(frame []byte, shards [][]byte) {
+	for index := s.dataCount; index < len(shards); index++ {
+		setChecksum(frame, index, shards[index])
 	}
-	sector, columnCount := destination[len(destination)-alignment:], len(s.columns)/alignment
-	if crc32.Checksum(sector, castagnoli) == binary.LittleEndian.Uint32(s.checksums[crc32.Size*index:]) {
-		return destination, nil
-	}
-	copy(sector, s.columns[index%columnCount*alignment:])
-	var other []byte
-	for otherIndex := index % columnCount; otherIndex < s.countSectors() && err == nil; otherIndex += columnCount {
-		if otherIndex != index {
-			other, err = s.read.appendSector(other[:0], s.offset+int64(otherIndex)*alignment)
-			subtle.XORBytes(sector, sector, other)
-		}
-	}
-	return destination, err
+	setChecksum(frame, len(shards), frame[frameHeaderBytes:s.getHeaderBytes()-crc32.Size])
+	copy(frame[s.getCopyOffset()+frameHeaderBytes:], frame[frameHeaderBytes:s.getHeaderBytes()])
+	finishFrame(frame, footerFlag)
+}
+
+// AddParity returns recordBytes of the segment with their share of its parity, as if it had been written at once. A copy would need that too.
+func (i *Info) AddParity(recordBytes int64) int64 {
+	const stripeSectorCount, frameSectorCount = bufferBytes / alignment, (bufferBytes - writeBytes) / alignment
+	sectorCount := i.ByteCount / alignment
+	paritySectorCount := sectorCount/stripeSectorCount*frameSectorCount + min(sectorCount%stripeSectorCount/2, frameSectorCount)
+	return recordBytes + recordBytes*paritySectorCount/max(sectorCount-paritySectorCount, 1)
 }

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -48,11 +49,11 @@ func (s *ReadOnlySet) ReadRecord(location Location) ([]byte, error) {
 }
 
 // RestoreRecord is Set.RestoreRecord.
-func (s *ReadOnlySet) RestoreRecord(location Location) ([]byte, error) {
+func (s *ReadOnlySet) RestoreRecord(ctx context.Context, location Location) ([]byte, error) {
 	handle, err := s.set.fs.Open(s.set.getPath(location.GetSegment()))
 	if err != nil {
 		return nil, err
 	}
 	defer handle.Close()
-	return restoreRecord(location, handle.ReadAt)
+	return (&restorer{readAt: handle.ReadAt}).restoreRecord(ctx, location)
 }

@@ -8,14 +8,19 @@ import (
 	"unsafe"
 )
 
-// writeBytes is the usual length of a write.
-const writeBytes = 1 << 20
+const (
+	// writeBytes is the length of a full stripe of leaves.
+	writeBytes = maxShardCount * leafShardsPerParity / (leafShardsPerParity + 1) * alignment
+	// bufferBytes holds any full stripe with its parity frame.
+	bufferBytes = (maxShardCount + 2) * alignment
+)
 
 // Stream appends records to segments of its own, so that records with similar lifetimes share
 // segments. It is safe for concurrent use, and holds about two writes in memory.
 type Stream struct {
-	set           *Set
-	appendedBytes atomic.Int64
+	set             *Set
+	shardsPerParity int
+	appendedBytes   atomic.Int64
 	// writeMutex serializes the writes, which therefore extend each file in order.
 	writeMutex sync.Mutex
 
@@ -24,8 +29,7 @@ type Stream struct {
 	footer      footerBuilder
 
 	// mutex guards the fields below.
-	mutex     sync.Mutex
-	hasParity bool
+	mutex sync.Mutex
 	// open takes the next record. Its file is nil before the first record of a segment.
 	open buffer
 	// pending holds the buffers that are complete and not written, oldest first. A failed write leaves
@@ -52,10 +56,15 @@ func (b *buffer) padToSector() {
 }
 
 // NewStream returns a stream that each commit flushes.
-func (s *Set) NewStream() *Stream {
+func (s *Set) NewStream() *Stream { return s.addStream(leafShardsPerParity) }
+
+// NewIndexStream is NewStream with more parity.
+func (s *Set) NewIndexStream() *Stream { return s.addStream(indexShardsPerParity) }
+
+func (s *Set) addStream(shardsPerParity int) *Stream {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.streams = append(s.streams, &Stream{set: s})
+	s.streams = append(s.streams, &Stream{set: s, shardsPerParity: shardsPerParity})
 	return s.streams[len(s.streams)-1]
 }
 
@@ -113,6 +122,14 @@ func allocateAligned(capacity int) []byte {
 	return memory[-uintptr(unsafe.Pointer(&memory[0]))&(alignment-1):][:0:capacity]
 }
 
+// growAligned is slices.Grow for a slice from allocateAligned.
+func growAligned(data []byte, byteCount int) []byte {
+	if length := len(data) + byteCount; length > cap(data) {
+		return append(allocateAligned(alignUp(length)), data...)
+	}
+	return data
+}
+
 // Append is AppendRecord without fingerprints.
 func (s *Stream) Append(content []byte, tags uint64) (Location, error) {
 	return s.AppendRecord(content, tags, nil)
@@ -147,7 +164,7 @@ func (s *Stream) AppendRecord(content []byte, tags uint64, fingerprints []Finger
 	}
 	if length > cap(s.open.data)-len(s.open.data) {
 		if s.open.data, s.spare = s.spare, nil; length > cap(s.open.data) {
-			s.open.data = allocateAligned(max(writeBytes, alignUp(length)))
+			s.open.data = allocateAligned(max(bufferBytes, alignUp(length)))
 		}
 	}
 	location := newLocation(s.open.file.number, s.open.getEnd(), length)
@@ -164,7 +181,7 @@ func (s *Stream) AppendRecord(content []byte, tags uint64, fingerprints []Finger
 func (s *Stream) GetAppendedBytes() int64 { return s.appendedBytes.Load() }
 
 func (s *Stream) hasRoomLocked(length int) bool {
-	return len(s.open.data)+length <= cap(s.open.data) && s.open.getEnd() < s.set.GetSegmentBytes() && !s.footer.isFull()
+	return len(s.open.data)+length <= getMaxDataCount(s.shardsPerParity)*alignment && s.open.getEnd() < s.set.GetSegmentBytes() && !s.footer.isFull()
 }
 
 // completeLocked pads the open buffer and queues it, with its parity. It adds the pending footer if needsFooter is set or the segment ends.
@@ -173,20 +190,19 @@ func (s *Stream) completeLocked(needsFooter, shouldSeal bool) {
 	if complete.file == nil || len(complete.data) == 0 && s.footer.isEmpty() && !shouldSeal {
 		return
 	}
-	if s.hasParity && len(complete.data) > 0 {
+	if s.set.format == NodeFormat && len(complete.data) > 0 {
 		complete.padToSector()
-		s.pending = append(s.pending, complete)
-		complete = buffer{file: complete.file, offset: complete.getEnd(), data: encodeParity(complete.data, complete.offset)}
+		layout := newStripe(complete.offset, len(complete.data)/alignment, s.shardsPerParity)
+		s.mutex.Unlock() // Reads need not wait for the encoder.
+		complete.data = layout.appendParity(complete.data)
+		s.mutex.Lock()
 	}
 	complete.isLast = shouldSeal || alignUp(complete.getEnd()) >= s.set.GetSegmentBytes()
 	if (needsFooter || complete.isLast) && !s.footer.isEmpty() {
 		s.mutex.Unlock() // A full footer takes many milliseconds.
 		footer := s.footer.takeFooter(complete.getEnd())
 		s.mutex.Lock()
-		if length := len(complete.data) + len(footer); length > cap(complete.data) {
-			complete.data = append(allocateAligned(length), complete.data...)
-		}
-		complete.data = append(complete.data, footer...)
+		complete.data = append(growAligned(complete.data, len(footer)), footer...)
 	}
 	complete.isListable = s.footer.isEmpty()
 	complete.padToSector()
@@ -228,7 +244,7 @@ func (s *Stream) writePending() error {
 			next.file.stream.Store(nil)
 		}
 		s.mutex.Lock()
-		if s.pending = slices.Delete(s.pending, 0, 1); cap(next.data) == writeBytes {
+		if s.pending = slices.Delete(s.pending, 0, 1); cap(next.data) == bufferBytes {
 			s.spare = next.data[:0]
 		}
 		s.mutex.Unlock()
