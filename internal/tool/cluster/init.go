@@ -182,7 +182,7 @@ func createReplicaDirectories(options InitOptions) (*membership.Roster, error) {
 		if errors.Is(err, syscall.EXDEV) {
 			return roster.Save(directory)
 		}
-		return err
+		return errors.Join(err, checkpoint.SyncDirectory(directory))
 	})
 }
 

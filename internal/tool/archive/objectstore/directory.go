@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/configfile"
 )
@@ -43,7 +44,14 @@ func (d directory) writeFile(ctx context.Context, name string, content []byte, p
 	if err := publish(file.Name(), path); err != nil {
 		return err
 	}
-	return configfile.SyncDirectory(filepath.Dir(path))
+	// An earlier write may have failed, or been killed, between the creation of a directory and the sync of its parent.
+	for range 1 + strings.Count(name, "/") {
+		path = filepath.Dir(path)
+		if err := configfile.SyncDirectory(path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // createDirectory is a durable os.MkdirAll.

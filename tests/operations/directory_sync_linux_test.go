@@ -1,0 +1,53 @@
+package operations
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+)
+
+// traceCommand returns the links, renames and syncs of a command. On ext4 any sync commits all names, so an image cannot show a missing one.
+func traceCommand(t *testing.T, arguments ...string) []byte {
+	tracePath := filepath.Join(t.TempDir(), "trace")
+	prefix := []string{"-f", "-y", "-o", tracePath, "-e", "trace=/^(link|rename|fsync)"}
+	if output, err := exec.CommandContext(t.Context(), "strace", append(prefix, "true")...).CombinedOutput(); err != nil {
+		t.Skipf("the test needs strace: %v: %s", err, output)
+	}
+	if output, err := exec.CommandContext(t.Context(), "strace", append(append(prefix, clustertest.GetExecutable(t)), arguments...)...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v: %s", arguments, err, output)
+	}
+	trace, err := os.ReadFile(tracePath)
+	requireNoError(t, err)
+	return trace
+}
+
+// requireSyncAfterName fails unless trace has a sync of directory after a link or a rename of a path that starts with pathPrefix.
+func requireSyncAfterName(t *testing.T, trace []byte, pathPrefix, directory string) {
+	t.Helper()
+	if !regexp.MustCompile(`(?s)"` + regexp.QuoteMeta(pathPrefix) + `.*fsync\(\d+<` + regexp.QuoteMeta(directory) + `>`).Match(trace) {
+		t.Errorf("no sync of %s follows the creation of %s:\n%s", directory, pathPrefix, trace)
+	}
+}
+
+func TestInitWithoutAStateSyncsItsLinks(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	trace := traceCommand(t, "cluster", "init", "--dir", directory, "--replicas", "2", "--skip-state")
+	requireSyncAfterName(t, trace, filepath.Join(cluster.ReplicaDirectory(directory, 1), "members.json"), cluster.ReplicaDirectory(directory, 1))
+}
+
+func TestArchiveSyncsADirectoryThatAnInterruptedWriteCreated(t *testing.T) {
+	t.Parallel()
+	f, archive := startFixture(t, cluster.InitOptions{Replicas: 1}), t.TempDir()
+	f.mustWriteProfiles(1)
+	mustRunCommand(t, "archive", "snapshot", "--dir", f.Directory, archive)
+	f.mustWriteProfiles(1)
+	requireNoError(t, os.MkdirAll(filepath.Join(archive, "blocks"), 0o700))
+	trace := traceCommand(t, "archive", "blocks", "--dir", f.Directory, archive)
+	requireSyncAfterName(t, trace, filepath.Join(archive, "blocks"), archive)
+}
