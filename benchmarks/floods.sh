@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# Floods the leader of two voters with each kind of request at three times its capacity, while other clients read and write there.
+# Every block needs both voters, and the data exceeds their memory.
+#
+#   benchmarks/floods.sh DIRECTORY [KIND[:ITEMS]...]
+#
+# DIRECTORY is loaded on first use. FLOOD is a build of benchmarks/flood, whose kinds these are; "write" is that of `proofjoin bench`.
+set -euo pipefail
+directory=$1
+shift
+(($# > 0)) || set -- handshake feed large-query results:150 results:2000 status nonce unknown-write unknown-write:500 write
+: "${PROOFJOIN:=proofjoin}" "${FLOOD:=flood}" "${WORKLOAD:=workloads/large-app.json}" "${SCALE:=0.003}" "${MEMORY:=512MiB}" "${BASE_PORT:=20000}"
+: "${LEADER_CPUS:=0}" "${FOLLOWER_CPUS:=1}" "${GENERATOR_CPUS:=2-7}" "${DURATION:=60}" "${CONNECTIONS:=8000}" "${READ_RATE:=100}" "${WRITE_RATE:=200}"
+
+if [[ ! -d $directory ]]; then
+  openssl req -x509 -newkey rsa:2048 -nodes -keyout "$directory.pem" -out "$directory.pem" -subj /CN=flood -addext subjectAltName=IP:127.0.0.1 2>/dev/null
+  "$PROOFJOIN" cluster init --dir "$directory" --replicas 2 --workload "$WORKLOAD" --scale "$SCALE" --memory "$MEMORY" --base-port "$BASE_PORT" \
+    --tls-certificate "$(realpath "$directory.pem")" --tls-key "$(realpath "$directory.pem")" >/dev/null 2>&1
+fi
+mapfile -t urls < <(jq -r '.endpoints[]' "$directory/cluster.json")
+replica_ids=()
+trap 'kill "${replica_ids[@]}"; wait' EXIT
+for index in 0 1; do
+  taskset -c "$FOLLOWER_CPUS" "$PROOFJOIN" serve --dir "$directory/replica-$index" 2>>"$directory/serve.log" &
+  replica_ids+=($!)
+done
+for url in "${urls[@]}"; do
+  until curl -skf "$url/ready" >/dev/null; do
+    kill -0 "${replica_ids[@]}"
+    sleep 0.2
+  done
+done
+leader=$(curl -sk "${urls[0]}/v1/status" | jq .leader)
+taskset -acp "$LEADER_CPUS" "${replica_ids[leader]}" >/dev/null
+
+# run_bench takes the read rate, the write rate and the seconds.
+run_bench() {
+  taskset -c "$GENERATOR_CPUS" "$PROOFJOIN" bench --cluster "$directory/cluster.json" --key "$directory/admin.key" --workload "$WORKLOAD" --scale "$SCALE" --samples 0 \
+    --endpoints "${urls[leader]}" --ca-file "$directory.pem" --run "$RANDOM" --read-rate "$1" --write-rate "$2" --warm-up 2s --duration "$3s" --json 2>/dev/null
+}
+
+run_flood() {
+  taskset -c "$GENERATOR_CPUS" "$FLOOD" -url "${urls[leader]}" -workload "$WORKLOAD" -scale "$SCALE" -addresses 5000 "$@"
+}
+
+summarize_bench() {
+  jq -r '"failed \(.read_failures)/\(.read_count) reads, \(.write_failures)/\(.write_count) writes; p99 \(.read_p99_ms | round), \(.write_p99_ms | round) ms; \(.writes_per_second | round) writes/s"'
+}
+
+for argument in "$@"; do
+  if [[ $argument == write ]]; then
+    capacity=$(run_bench "$READ_RATE" "$((WRITE_RATE * 40))" 15 | jq '.writes_per_second | round')
+    echo "write: capacity $capacity; $(run_flood -kind status -rate 1 -duration "${DURATION}s" | cut -d' ' -f15- & run_bench "$READ_RATE" "$((3 * capacity))" "$DURATION" | summarize_bench)"
+    continue
+  fi
+  IFS=: read -r kind item_count <<<"$argument"
+  flags=(-kind "$kind" -items "${item_count:-1}")
+  # The capacity is that beside the other clients. A nonce waits for a block, so it needs many connections.
+  run_bench "$READ_RATE" "$WRITE_RATE" 5 >/dev/null &
+  capacity=$(run_flood "${flags[@]}" -connections "$([[ $kind == nonce ]] && echo 1500 || echo 32)" -warm-up 3s -duration 5s | cut -d' ' -f2)
+  wait $!
+  run_bench "$READ_RATE" "$WRITE_RATE" "$((DURATION + 2))" | summarize_bench >"$directory/others.txt" &
+  sleep 3
+  flooded=$(run_flood "${flags[@]}" -connections "$CONNECTIONS" -rate "$((3 * capacity))" -warm-up 0s -duration "${DURATION}s")
+  wait $!
+  echo "$argument: capacity $capacity; $flooded; others $(cat "$directory/others.txt")"
+done
