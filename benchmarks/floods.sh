@@ -40,7 +40,8 @@ run_bench() {
 }
 
 run_flood() {
-  taskset -c "$GENERATOR_CPUS" "$FLOOD" -url "${urls[leader]}" -workload "$WORKLOAD" -scale "$SCALE" -addresses 5000 "$@"
+  taskset -c "$GENERATOR_CPUS" "$FLOOD" -url "${urls[leader]}" -admin "http://$(jq -r .admin_listen "$directory/replica-$leader/replica.json")" \
+    -workload "$WORKLOAD" -scale "$SCALE" -addresses 5000 "$@"
 }
 
 summarize_bench() {

@@ -9,7 +9,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
-// statusMonitor polls the replica's status on a connection of its own.
+// statusMonitor polls the replica's status at its admin address, which a flood does not fill.
 type statusMonitor struct {
 	url    string
 	client *http.Client
