@@ -7,10 +7,11 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
-// The limit of the reads in progress that are not for queries. The minimum keeps queries from stopping the commits.
+// The limit of the reads in progress that are not for queries. With one batch as the minimum, execution and the commit
+// would take turns, and keep a quarter of their rate beside an overload of queries. See journal/admission.md.
 const (
 	maxReadCount = 8 * segment.MaxBatchLength
-	minReadCount = segment.MaxBatchLength
+	minReadCount = 2 * segment.MaxBatchLength
 	// queryReadWeight is the amount by which each read of a query lowers the limit.
 	queryReadWeight = 4
 )
