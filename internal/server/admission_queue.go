@@ -49,7 +49,9 @@ type admissionQueue struct {
 type taskClass struct {
 	// maxRunnableCount is the number of goroutines that wait for a processor at which the class starts no second task.
 	maxRunnableCount int
-	flows            [2 * flowCount]taskFlow
+	// minTimeout is the least time for which a new request may wait.
+	minTimeout time.Duration
+	flows      [2 * flowCount]taskFlow
 	// Bit n of queuedFlows is set while flows[n] has a task.
 	queuedFlows uint64
 	activeCount int
@@ -78,7 +80,7 @@ func getFlowIndex(client netip.Addr, bodyBytes int) int {
 }
 
 func (q *admissionQueue) addClass() *taskClass {
-	class := &taskClass{maxRunnableCount: maxRunnablePerProcessor * q.processorCount}
+	class := &taskClass{maxRunnableCount: maxRunnablePerProcessor * q.processorCount, minTimeout: minQueueTimeout}
 	q.classes = append(q.classes, class)
 	return class
 }
@@ -95,14 +97,14 @@ func (q *admissionQueue) push(t *task) {
 // pop returns a task that has timed out, or else the next one, which is then active, or nil. Without hasCapacity, only
 // a class without an active task may start one, so that tasks which wait for the disk never block another class.
 func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int) (t *task, hasTimedOut bool) {
-	arrivalTimeout := min(max(time.Duration(q.length/q.processorCount)*refusalInterval, minQueueTimeout), maxQueueTimeout)
+	arrivalTimeout := min(time.Duration(q.length/q.processorCount)*refusalInterval, maxQueueTimeout)
 	var nextClass *taskClass
 	var nextFlow *taskFlow
 	for _, class := range q.classes {
 		var leastUsed *taskFlow
 		for remaining := class.queuedFlows; remaining != 0; remaining &= remaining - 1 {
 			flow := &class.flows[bits.TrailingZeros64(remaining)]
-			if flow.arrivals.getMaxAge(now) >= arrivalTimeout {
+			if flow.arrivals.getMaxAge(now) >= max(arrivalTimeout, class.minTimeout) {
 				return q.remove(flow.arrivals.oldest), true
 			}
 			if flow.continuations.getMaxAge(now) >= maxQueueTimeout {

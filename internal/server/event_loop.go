@@ -14,6 +14,9 @@ const (
 	// work. Half of batchLength is the length of the queue, for each worker, above which another worker starts.
 	batchLength   = 16
 	batchDuration = 2 * time.Millisecond
+	// maxBatchCredit is twice the interval at which the runtime polls the network while all processors are busy. A longer
+	// yield was a pause of the whole process.
+	maxBatchCredit = 20 * time.Millisecond
 	// priorityBatchLength replaces batchLength while execution has priority.
 	priorityBatchLength = 2
 	// Above busyLag, the replica declines the requests that allow it. A slow voter that the quorum needs reaches
@@ -33,6 +36,7 @@ const (
 //   - Until the poller is closed, a worker is running or one is asleep in the poller.
 //   - Requests are received before queued tasks start, so the backlog is in the queue, which orders it.
 //   - Only a worker admits a task, and it yields after each batch. So consensus and execution go first.
+//   - Unless execution has priority, a batch may last as long as the yield before it. So a write overload leaves each worker half of its time.
 type eventLoop struct {
 	poller  *poller
 	handler loopHandler
@@ -66,19 +70,24 @@ type worker struct {
 	// taskCount tasks have left the queue since batchStart.
 	taskCount  int
 	batchStart time.Time
-	isDetached bool
+	// batchCredit is the duration of the yield that ended at batchStart.
+	batchCredit time.Duration
+	isDetached  bool
 }
 
 func newEventLoop(polled *poller, handler loopHandler, maxActiveCount int) *eventLoop {
 	samples := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	return &eventLoop{
-		poller: polled, handler: handler, maxActiveCount: maxActiveCount, queue: admissionQueue{processorCount: min(runtime.GOMAXPROCS(0), runtime.NumCPU())},
+		poller: polled, handler: handler, maxActiveCount: maxActiveCount, queue: admissionQueue{processorCount: countProcessors()},
 		countRunnable: func() int {
 			runtimemetrics.Read(samples)
 			return int(samples[0].Value.Uint64())
 		},
 	}
 }
+
+// countProcessors omits the extra threads of configureScheduler. It is also the largest number of running workers, beside one that has just woken.
+func countProcessors() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
 
 func (l *eventLoop) getQueueLength() int {
 	l.mutex.Lock()
@@ -137,7 +146,7 @@ func (w *worker) run() {
 		now := time.Now()
 		excessLag := l.handler.getExcessLag()
 		hasPriority := excessLag > maxExcessLag || l.handler.hasExecutionPriority(now)
-		if w.taskCount == batchLength || w.taskCount > 0 && now.Sub(w.batchStart) >= batchDuration || hasPriority && w.taskCount >= priorityBatchLength {
+		if w.hasFinishedBatch(now, hasPriority) {
 			w.yield()
 			continue
 		}
@@ -156,6 +165,14 @@ func (w *worker) run() {
 			return
 		}
 	}
+}
+
+func (w *worker) hasFinishedBatch(now time.Time, hasExecutionPriority bool) bool {
+	if hasExecutionPriority && w.taskCount >= priorityBatchLength {
+		return true
+	}
+	elapsed := now.Sub(w.batchStart)
+	return elapsed >= w.batchCredit && (w.taskCount >= batchLength || w.taskCount > 0 && elapsed >= batchDuration)
 }
 
 func (w *worker) runTask(t *task, hasTimedOut bool) {
@@ -213,8 +230,10 @@ func (l *eventLoop) takeTask(now time.Time, hasExecutionPriority bool, excessLag
 }
 
 func (w *worker) yield() {
+	start := time.Now()
 	w.loop.poller.yield()
 	w.poll(false)
+	w.batchCredit = min(w.batchStart.Sub(start), maxBatchCredit)
 }
 
 // sleep waits for connections, and reports false once the poller is closed.
@@ -230,6 +249,6 @@ func (w *worker) sleep() bool {
 
 func (w *worker) poll(mayBlock bool) (isOpen bool) {
 	w.ready, isOpen = w.loop.poller.appendReady(w.ready[:0], mayBlock)
-	w.next, w.taskCount, w.batchStart = 0, 0, time.Now()
+	w.next, w.taskCount, w.batchStart, w.batchCredit = 0, 0, time.Now(), 0
 	return isOpen
 }

@@ -98,3 +98,24 @@ func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchLastsAsLongAsItsYieldUnlessExecutionHasPriority(t *testing.T) {
+	const longYield = 5 * batchDuration
+	for _, test := range []struct {
+		credit, elapsed                time.Duration
+		taskCount                      int
+		hasExecutionPriority, expected bool
+	}{
+		{0, 0, batchLength - 1, false, false},
+		{0, 0, batchLength, false, true},
+		{0, batchDuration, 1, false, true},
+		{longYield, longYield - 1, 10 * batchLength, false, false},
+		{longYield, longYield, 1, false, true},
+		{longYield, 0, priorityBatchLength, true, true},
+	} {
+		w := worker{taskCount: test.taskCount, batchCredit: test.credit}
+		if actual := w.hasFinishedBatch(w.batchStart.Add(test.elapsed), test.hasExecutionPriority); actual != test.expected {
+			t.Errorf("%+v: the batch has finished: %v", test, actual)
+		}
+	}
+}

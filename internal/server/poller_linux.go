@@ -16,9 +16,10 @@ type poller struct {
 	descriptor int
 	file       *os.File
 	raw        syscall.RawConn
-	// yieldFile is an eventfd in the runtime's poller.
-	yieldFile *os.File
-	yieldRaw  syscall.RawConn
+	// yieldFiles are eventfds in the runtime's poller, and idleYielders those that no worker uses. A file has one
+	// reader at a time, so workers that shared one would need a poll each.
+	yieldFiles   []*os.File
+	idleYielders chan syscall.RawConn
 
 	// sleeperEvents belongs to the one worker that sleeps. pollForSleeper fills it, and is allocated once.
 	sleeperEvents  eventBuffer
@@ -43,29 +44,37 @@ func newPoller() (*poller, error) {
 	}
 	p := &poller{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "poller"), sockets: map[int32]*socket{}}
 	p.pollForSleeper = p.sleeperEvents.poll
-	yieldDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err != nil {
-		return nil, fmt.Errorf("create the eventfd of the event loop: %w", err)
+	p.raw, _ = p.file.SyscallConn() // Only a nil file has an error.
+	p.idleYielders = make(chan syscall.RawConn, countProcessors())
+	for range cap(p.idleYielders) {
+		yieldDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+		if err != nil {
+			p.close()
+			return nil, fmt.Errorf("create an eventfd of the event loop: %w", err)
+		}
+		file := os.NewFile(uintptr(yieldDescriptor), "yield")
+		raw, _ := file.SyscallConn()
+		p.yieldFiles = append(p.yieldFiles, file)
+		p.idleYielders <- raw
 	}
-	p.yieldFile = os.NewFile(uintptr(yieldDescriptor), "yield")
-	// Only a nil file has an error.
-	p.raw, _ = p.file.SyscallConn()
-	p.yieldRaw, _ = p.yieldFile.SyscallConn()
 	return p, nil
 }
 
 func (p *poller) close() {
 	p.file.Close()
-	p.yieldFile.Close()
+	for _, file := range p.yieldFiles {
+		file.Close()
+	}
 }
 
 // yield gives reads the lowest priority, which the Go scheduler lacks: it returns once the runtime has polled the
 // network, which it does when nothing else is runnable, and otherwise every 10 ms. After runtime.Gosched, the worker
 // itself would be runnable, and each message of a peer would wait those 10 ms.
 func (p *poller) yield() {
-	isSignaled := false
+	yielder, isSignaled := <-p.idleYielders, false
+	defer func() { p.idleYielders <- yielder }()
 	// An error means that the poller is closed.
-	_ = p.yieldRaw.Read(func(descriptor uintptr) (isDone bool) {
+	_ = yielder.Read(func(descriptor uintptr) (isDone bool) {
 		if isSignaled {
 			return true
 		}

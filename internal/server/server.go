@@ -91,6 +91,10 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	}
 	// A write overload fills the run queues by itself, and must leave the queries their share. The workers' batches bound those.
 	s.routes[api.QueryPath].class.maxRunnableCount = math.MaxInt
+	// The writes of an outage all arrive again within a second, and their calls have little time left for a retry.
+	for _, path := range []string{api.WritePath, api.SubmitPath, api.ResultsPath} {
+		s.routes[path].class.minTimeout = api.WriteWaitSeconds * time.Second
+	}
 	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Requests that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
