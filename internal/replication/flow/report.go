@@ -21,9 +21,12 @@ const (
 	// lifetimeIntervals is the number of report intervals after which a silent voter no longer counts as live.
 	lifetimeIntervals = 10
 
-	// laggingTime is how far a voter may be behind the newest certificate before the leader slows down for it. With the
-	// window, that keeps its root well within a client's freshness bound.
+	// laggingTime is how far a voter of a small cluster may be behind the newest certificate before the leader slows down for it. With the
+	// window, that keeps its root well within a client's freshness bound, and lets it answer nonces.
 	laggingTime = 500 * time.Millisecond
+	// severeLagTime is that limit in a large cluster. A voter hands its reads to the others before it, which refuses no write and
+	// is enough for most. The leader slows down only to keep the spare voters that a failure needs. See journal/pace.md.
+	severeLagTime = 1500 * time.Millisecond
 	// recoveringTime is the lag from which it serves no reads anyway: api.MaxReadyRootAge.
 	recoveringTime = 4 * time.Second
 	// The leader does not slow down for the slowest 1/ignoredVoterDivisor of the live voters beyond the first minVoterCount. A small cluster needs
@@ -41,6 +44,7 @@ type progress uint8
 const (
 	current progress = iota
 	lagging
+	severelyLagging
 	recovering
 )
 
@@ -57,6 +61,8 @@ func newReport(cost Cost, lag time.Duration) Report {
 	switch {
 	case lag > recoveringTime:
 		report.progress = recovering
+	case lag > severeLagTime:
+		report.progress = severelyLagging
 	case lag > laggingTime:
 		report.progress = lagging
 	}
@@ -139,11 +145,17 @@ func (h Histogram) GetPace(quorum int) Pace {
 	pace := Pace{QuorumCost: h.getQuorumCost(quorum, Report.getWindowCost)}
 	// A rate follows what the blocks really take, so it ignores the cost floors.
 	quorumCost, liveCount := h.getQuorumCost(quorum, Report.getCost), 0
+	for _, count := range h {
+		liveCount += count
+	}
+	ignoredCount, minProgress := max(liveCount-minVoterCount, 0)/ignoredVoterDivisor, lagging
+	if ignoredCount > 0 {
+		minProgress = severelyLagging
+	}
 	var laggingCosts []Cost
 	maxCost := maxSlowdown * quorumCost
 	for report, count := range h {
-		liveCount += count
-		if cost := report.getCost(); report.progress != current && cost <= maxCost {
+		if cost := report.getCost(); report.progress >= minProgress && cost <= maxCost {
 			if report.progress == recovering {
 				cost = min(cost, quorumCost)
 			}
@@ -151,7 +163,7 @@ func (h Histogram) GetPace(quorum int) Pace {
 		}
 	}
 	pace.MedianCost = h.getQuorumCost(min(quorum, liveCount/2+1), Report.getWindowCost)
-	if index := len(laggingCosts) - 1 - max(liveCount-minVoterCount, 0)/ignoredVoterDivisor; index >= 0 {
+	if index := len(laggingCosts) - 1 - ignoredCount; index >= 0 {
 		slices.Sort(laggingCosts)
 		pace.MinCost = min(laggingCosts[index]/pacedShare, maxCost)
 	}

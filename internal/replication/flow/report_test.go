@@ -14,6 +14,7 @@ import (
 func TestPaceFollowsTheQuorumAndLaggingVoters(t *testing.T) {
 	const lag, outage = time.Second, time.Minute
 	normal, slower, stuck := newReport(testCost, 0), newReport(1.2*testCost, lag), newReport(1000*testCost, lag)
+	farBehind := newReport(1.2*testCost, 2*lag)
 	for name, test := range map[string]struct {
 		histogram Histogram
 		quorum    int
@@ -27,9 +28,10 @@ func TestPaceFollowsTheQuorumAndLaggingVoters(t *testing.T) {
 		"a cold one that recovers":   {Histogram{normal: 3, newReport(1.9*testCost, outage): 1}, 3, Pace{QuorumCost: testCost, MinCost: testCost / 0.75}},
 		"a stuck one":                {Histogram{normal: 3, stuck: 1}, 3, Pace{QuorumCost: testCost}},
 		"a slow one that is needed":  {Histogram{normal: 2, newReport(9*testCost, 0): 1}, 3, Pace{QuorumCost: 9 * testCost}},
-		"a quarter of 1,000 lag":     {Histogram{normal: 752, slower: 248}, 501, Pace{QuorumCost: testCost}},
+		"a quarter of 1,000 lag":     {Histogram{normal: 752, farBehind: 248}, 501, Pace{QuorumCost: testCost}},
+		"half of 1,000 shed reads":   {Histogram{normal: 501, slower: 499}, 501, Pace{QuorumCost: testCost}},
 		"unused allowances":          {Histogram{normal.withCostFloor(8 * testCost): 3, slower.withCostFloor(8 * testCost): 1}, 3, Pace{QuorumCost: 8 * testCost, MinCost: 1.6 * testCost}},
-		"more of 1,000 lag":          {Histogram{normal: 751, slower: 249}, 501, Pace{QuorumCost: testCost, MinCost: 1.6 * testCost}},
+		"more of 1,000 lag":          {Histogram{normal: 751, farBehind: 249}, 501, Pace{QuorumCost: testCost, MinCost: 1.6 * testCost}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pace := test.histogram.GetPace(test.quorum)

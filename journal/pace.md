@@ -1,0 +1,31 @@
+# Which voters the leader waits for
+
+**Problem.** On [60 machines](time-use.md#five-minutes-with-loads-ahead-of-both-stages) the leader limited its rate in 60% of the samples, while the quorum's commit stage was 17% idle.
+
+**Cause.** Two controllers acted on one signal. A voter sheds its reads between 0.5 and 1.2 s of lag, and the leader counted it as lagging from 0.5 s on. A slow voter that keeps up by shedding some reads stays
+between those values for good. So the leader refused writes to give such voters their reads back, although the others had taken them.
+
+**Decision.** Above 11 live voters, only a lag of 1.5 s counts. Reads give way first, and the pace remains only to keep spare voters for a failure.
+
+## Options, in a model
+
+`fleetModel` has the real window, timers and reports, two stages for each voter, speeds that drift by a fifth, and reads that take a quarter of the time and move to the voters that keep up.
+Of its 60 voters, 12 or 25 are 1.3 to 3 times slower. With the former rule it paces in 47 to 70% of the time, like the fleet.
+
+A cell has the write rate relative to an average voter's, and the share of the time with a pace. Reads halve for each 100 ms of lag from 0.5 s on, or in the *late* columns from 0.9 s on. One seed.
+
+| Rule | 12 slow | 25 slow | 12, late | 25, late | 25, no reads to shed: rate; fewest voters within 3 s |
+|---|--:|--:|--:|--:|--:|
+| Before | 0.83; 47% | 0.69; 66% | 0.80; 56% | 0.64; 70% | 0.61; 47 |
+| No pace | 0.85 | 0.72 | 0.84 | 0.72 | 0.79; 35 |
+| Ignore a third, not a quarter | 0.84; 20% | 0.72; 54% | 0.82; 44% | 0.68; 66% | 0.67; 42 |
+| Propose all that the lagging voter executes, not three quarters | 0.84; 61% | 0.71; 93% | 0.83; 95% | 0.66; 100% | 0.67; 43 |
+| That, from a lag of 0.75 s | 0.85; 2% | 0.73; 37% | 0.84; 73% | 0.70; 96% | 0.68; 43 |
+| **From 1.5 s (chosen)** | **0.85; 0%** | **0.72; 0%** | **0.84; 0%** | **0.72; 2%** | 0.62; 43 |
+
+- **The pace cost less than its share of the time suggests:** 2 to 11%. The voter that it waits for stays busy, so the rate is that voter's capacity. And the faster voters slow down as they take its reads.
+- **No pace at all** is the simplest rule, and as fast with reads. Without them, it leaves 35 voters fresh, so the loss of five would stop the certificates for as long as the next one lags.
+- **One rule for all sizes failed on real processes.** I chose the fifth row first, because it deletes a constant. In `TestSlowerVoterKeepsServingReadsInAWriteOverload` the slower of four voters then stayed about 2 s behind,
+  and a new client's nonce exchange through it timed out. So a small cluster keeps its 0.5 s, and its quarter for catching up.
+
+The cost: after the failure of many voters in a write overload, the first certificate can come about 1 s later than before.
