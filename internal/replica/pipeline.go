@@ -47,8 +47,8 @@ type pipeline struct {
 	unprepared chan struct{}
 	// commitStarts has no buffer. It holds execution until the commit of its last group starts, unless that is empty.
 	commitStarts chan struct{}
-	// skipsSignatures is set by updateSignatureChecks.
-	skipsSignatures atomic.Bool
+	// isSigner is set by updateSignatureChecks, and reliesOnCertificates by requireCertifiedHeader.
+	isSigner, reliesOnCertificates atomic.Bool
 
 	priority executionPriority
 	machine  *state.Machine
@@ -155,6 +155,9 @@ func (r *Replica) newPipeline(node *consensus.Node, opened *openedStore, certifi
 			r.flowWindow.AddCertificate(time.Now(), verified.Header.Timestamp)
 		},
 	})
+	if err == nil && p.hasUncertifiedCheckpoint() {
+		p.requireCertifiedHeader()
+	}
 	return p, err
 }
 

@@ -249,7 +249,11 @@ func (r *Replica) Run(ctx context.Context) error {
 		case errors.Is(err, store.ErrCorrupt):
 			err = errors.Join(err, r.markStateCorrupt())
 		}
-		r.logger.Error("replica restarts after an error", "error", err)
+		level := slog.LevelError
+		if errors.Is(err, errSkippedSignature) {
+			level = slog.LevelWarn // The fault is the leader's. A divergence with all checks is an error.
+		}
+		r.logger.Log(ctx, level, "replica restarts after an error", "error", err)
 		r.metrics.recoveries.Inc()
 		r.setCondition(api.Recovering, err.Error())
 		if !sleep(ctx, recoveryDelay) {

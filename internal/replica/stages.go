@@ -133,7 +133,7 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 		case <-ctx.Done():
 			return nil
 		}
-		if block.hasSkippedSignatures && !p.skipsSignatures.Load() {
+		if block.hasSkippedSignatures && !p.maySkipSignatures(&block.checkedBlock) {
 			p.parseWrites(&block.checkedBlock) // The replica has become a voter since.
 		}
 		start := time.Now()

@@ -1,8 +1,10 @@
 package operations
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,8 +32,8 @@ func (f *fixture) encodeProfileOperation(kind write.Kind, owner string) write.Op
 	return write.Operation{Kind: kind, Collection: profiles.Name, Key: profile.Key, Body: profile.Body, Layout: layout}
 }
 
-// proposeForgedWrite has the leader add a write of the admin with a damaged signature to its blocks, until one is certified.
-func (f *fixture) proposeForgedWrite(operation write.Operation) {
+// proposeForgedWrite has the leader, which is among proposers, add a write of the admin with a damaged signature to its blocks, until one is certified.
+func (f *fixture) proposeForgedWrite(operation write.Operation, proposers []*cluster.Process) {
 	clusterID := f.loadManifest().ClusterID
 	unsigned := &write.Write{Account: f.key.Account, Expiry: time.Now().Add(proofjoin.DefaultWriteLifetime).UnixMicro(), Operations: []write.Operation{operation}}
 	forged, err := write.Sign(unsigned, clusterID[:], f.key.PrivateKey)
@@ -42,12 +44,12 @@ func (f *fixture) proposeForgedWrite(operation write.Operation) {
 	unsigned.ID[0] = byte(operation.Kind)
 	valid, err := write.Sign(unsigned, clusterID[:], f.key.PrivateKey)
 	requireNoError(f.t, err)
-	for _, process := range f.Replicas {
+	for _, process := range proposers {
 		requireNoError(f.t, process.SetFaults(config.Faults{ExtraWrites: [][]byte{forged.Bytes, valid.Bytes}}))
 	}
 	_, err = f.session.Resolve(f.t.Context(), proofjoin.WriteID(valid.GetResultKey()))
 	requireNoError(f.t, err)
-	for _, process := range f.Replicas {
+	for _, process := range proposers {
 		requireNoError(f.t, process.SetFaults(config.Faults{}))
 	}
 }
@@ -66,15 +68,43 @@ func TestNonVotingReplicaRecoversFromAForgedWrite(t *testing.T) {
 	f.waitForStatus(promoted, "is in epoch 1", func(status api.Status) bool { return status.Epoch == 1 })
 	f.mustWriteProfiles(3)
 
-	f.proposeForgedWrite(write.Operation{Kind: write.CreateAccount, Account: &write.Account{Owner: "forged", Keys: []write.PublicKey{write.GetPublicKey(f.key.PrivateKey)}}})
+	f.proposeForgedWrite(write.Operation{Kind: write.CreateAccount, Account: &write.Account{Owner: "forged", Keys: []write.PublicKey{write.GetPublicKey(f.key.PrivateKey)}}}, f.Replicas)
 	f.requireAcknowledged(nonVoting)
 	if count := f.countSignatureReplays(nonVoting); count != 0 {
 		t.Errorf("a forged account caused %d replays, expected its signature to be checked at once", count)
 	}
 
-	f.proposeForgedWrite(f.encodeProfileOperation(write.Import, "forged"))
+	f.proposeForgedWrite(f.encodeProfileOperation(write.Import, "forged"), f.Replicas)
 	f.requireAcknowledged(promoted, nonVoting)
 	if voterCount, nonVotingCount := f.countSignatureReplays(promoted), f.countSignatureReplays(nonVoting); voterCount != 0 || nonVotingCount != 1 {
 		t.Errorf("the promoted and the non-voting replica replayed %d and %d times, expected 0 and 1", voterCount, nonVotingCount)
+	}
+}
+
+func TestLaggingVoterRecoversFromAForgedWrite(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, cluster.InitOptions{})
+	f.mustWriteProfiles(3)
+	leader := f.findLeader()
+	lagging, other := (leader+1)%4, (leader+2)%4
+	requireNoError(t, f.Replicas[lagging].SetFaults(config.Faults{ExecutionDelay: 3 * time.Second}))
+	f.waitForStatus(lagging, "lags", func(status api.Status) bool { return status.RootAgeSeconds > 2 })
+
+	// A slow machine may certify a forged write after the delay. The voter then checks it, so the test sends another.
+	proposers := slices.Delete(slices.Clone(f.Replicas), lagging, lagging+1)
+	clustertest.WaitUntil(t, "the lagging voter skips the check of a forged write", func() error {
+		f.proposeForgedWrite(f.encodeProfileOperation(write.Import, "forged"), proposers)
+		if f.countSignatureReplays(lagging) == 0 {
+			return errors.New("it has not replayed its log")
+		}
+		return nil
+	})
+	requireNoError(t, f.Replicas[lagging].SetFaults(config.Faults{}))
+	f.waitUntilVoting(lagging)
+	f.Replicas[other].Kill()
+	f.mustWriteProfiles(3) // Each certificate now needs the voter that had diverged.
+	f.requireAcknowledged(lagging)
+	if count := f.countSignatureReplays(lagging); count != 1 {
+		t.Errorf("the lagging voter replayed %d times, expected 1", count)
 	}
 }

@@ -101,6 +101,11 @@ func (c *Certifier) EnableSigning() { c.submit(c.core.EnableSigning) }
 // SetLeader is Core.SetLeader.
 func (c *Certifier) SetLeader(leader uint32) { c.submit(func() { c.core.SetLeader(leader) }) }
 
+// RequireHeader is Core.RequireHeader.
+func (c *Certifier) RequireHeader(certified certificate.Header) {
+	c.submit(func() { c.core.RequireHeader(certified) })
+}
+
 // Executed is Core.Executed.
 func (c *Certifier) Executed(header certificate.Header, next *certificate.SignerSet, isLate bool) {
 	c.submit(func() { c.core.Executed(header, next, isLate) })

@@ -81,6 +81,8 @@ type Core struct {
 	// certifiedHeight is the highest height of a verified certificate, and outputHeight the highest
 	// in an Output.
 	certifiedHeight, outputHeight uint64
+	// required is the highest argument of RequireHeader, or zero.
+	required certificate.Header
 
 	leader    uint32
 	hasLeader bool
@@ -97,6 +99,15 @@ type executedHeader struct {
 	hash   certificate.Hash
 	// isSignable is false for a header that this voter only verifies and relays.
 	isSignable bool
+}
+
+// checkEquals returns an error that wraps ErrDiverged unless e is the certified header of its height.
+func (e *executedHeader) checkEquals(certified *certificate.Header) error {
+	if e.header == *certified {
+		return nil
+	}
+	return fmt.Errorf("%w at height %d: this replica has state root %x in header %x, the quorum certified state root %x in header %x",
+		ErrDiverged, certified.Height, e.header.StateRoot, e.hash, certified.StateRoot, certified.Hash())
 }
 
 // NewCore returns a core that relays and verifies, and signs only after EnableSigning.
@@ -116,6 +127,14 @@ func (c *Core) SetLeader(leader uint32) {
 	}
 }
 
+// RequireHeader takes a header whose certificate the caller has verified, above the last executed one. The voter signs none of the
+// headers below it that follow, and the core fails unless the one at its height equals it. So the blocks up to it need no other check.
+func (c *Core) RequireHeader(certified certificate.Header) {
+	if certified.Height > c.required.Height {
+		c.required = certified
+	}
+}
+
 // Executed reports the header of a committed block that this replica executed. Headers must be
 // consecutive. The next set is the one that header.NextSignerSetHash names.
 //
@@ -126,7 +145,10 @@ func (c *Core) Executed(header certificate.Header, next *certificate.SignerSet, 
 		c.fail(err)
 		return
 	}
-	c.last = &executedHeader{header: header, hash: header.Hash(), isSignable: !isLate || header.NonceRoot == emptyNonceRoot}
+	c.last = &executedHeader{header: header, hash: header.Hash(), isSignable: header.Height >= c.required.Height && (!isLate || header.NonceRoot == emptyNonceRoot)}
+	if header.Height == c.required.Height {
+		c.fail(c.last.checkEquals(&c.required))
+	}
 	c.executed = appendBounded(c.executed, c.last, maxUncertifiedHeights)
 	c.voter.compareWithRecord(c.last)
 	for len(c.early) > 0 && c.early[0].Header.Height <= header.Height {
@@ -234,9 +256,8 @@ func (c *Core) matchCertificate(verified *certificate.Certificate) {
 	if index < 0 {
 		return
 	}
-	if own := c.executed[index]; own.header != *certified {
-		c.fail(fmt.Errorf("%w at height %d: this replica has state root %x in header %x, the quorum certified state root %x in header %x",
-			ErrDiverged, certified.Height, own.header.StateRoot, own.hash, certified.StateRoot, certified.Hash()))
+	if err := c.executed[index].checkEquals(certified); err != nil {
+		c.fail(err)
 		return
 	}
 	c.executed, c.outputHeight = c.executed[index+1:], certified.Height

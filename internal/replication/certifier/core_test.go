@@ -3,6 +3,7 @@ package certifier_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -201,6 +202,32 @@ func TestDivergedReplicaStops(t *testing.T) {
 			s.setLeader(1)
 			s.commitBlocks(1)
 			s.expectNewestCertified(id)
+		}
+	}
+}
+
+// No message arrives, so only RequireHeader tells it of the certificate.
+func TestVoterSignsNothingBeforeItMatchesARequiredHeader(t *testing.T) {
+	const requiredHeight = 3
+	for _, divergeAt := range []uint64{0, 2} {
+		s := newSimulation(t, 4, 4, 7)
+		replica := s.replicas[3]
+		replica.divergeAt, replica.executionDelay = divergeAt, time.Hour
+		s.Deliver = func(relay.Message) {}
+		s.commitBlocks(requiredHeight + 1)
+		headers := s.headers
+		replica.core.RequireHeader(headers[requiredHeight-1])
+		replica.core.RequireHeader(headers[0])
+		for height := range uint64(len(headers)) {
+			replica.executeUpTo(height + 1)
+			s.RunFor(blockInterval)
+		}
+		expectedHeights, expectedErr := []uint64{requiredHeight, requiredHeight + 1}, error(nil)
+		if divergeAt != 0 {
+			expectedHeights, expectedErr = nil, certifier.ErrDiverged
+		}
+		if heights := slices.Sorted(maps.Keys(replica.signed)); !slices.Equal(heights, expectedHeights) || !errors.Is(replica.err, expectedErr) {
+			t.Errorf("with divergeAt %d, the voter signed the heights %v and has the error %v, expected %v and %v", divergeAt, heights, replica.err, expectedHeights, expectedErr)
 		}
 	}
 }

@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/proofjoin/proofjoin/internal/replication/certifier"
+	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
+)
+
+func TestVoterSkipsSignaturesOnlyUpToItsHighestCertificate(t *testing.T) {
+	const certifiedHeight = 10
+	p := newTestPipeline(t, 0)
+	p.certificates.highest.Store(&certificate.Certificate{Header: certificate.Header{Height: certifiedHeight}})
+	for name, test := range map[string]struct {
+		height                          uint64
+		isSigner, hasDiverged, expected bool
+	}{
+		"certified block":    {certifiedHeight, true, false, true},
+		"uncertified block":  {certifiedHeight + 1, true, false, false},
+		"non-voter":          {certifiedHeight + 1, false, false, true},
+		"after a divergence": {certifiedHeight, true, true, false},
+	} {
+		p.isSigner.Store(test.isSigner)
+		p.replica.hasDivergedWithoutChecks = test.hasDiverged
+		if maySkip := p.maySkipSignatures(&checkedBlock{Block: consensus.Block{Position: consensus.Position{Height: test.height}}}); maySkip != test.expected {
+			t.Errorf("%s: maySkipSignatures is %t, expected %t", name, maySkip, test.expected)
+		}
+	}
+}
+
+func TestOnlyTheFirstDivergenceIsBlamedOnSkippedSignatures(t *testing.T) {
+	for name, test := range map[string]struct {
+		reliesOnCertificates, hasUncertifiedCheckpoint bool
+		expected                                       error
+	}{
+		"all checks":             {false, false, certifier.ErrDiverged},
+		"skipped checks":         {true, false, errSkippedSignature},
+		"uncertified checkpoint": {true, true, store.ErrCorrupt},
+	} {
+		p := newTestPipeline(t, 0)
+		if p.reliesOnCertificates.Store(test.reliesOnCertificates); test.hasUncertifiedCheckpoint {
+			p.checkpointer.height.Store(1)
+		}
+		first, second := p.explainDivergence(certifier.ErrDiverged), p.explainDivergence(certifier.ErrDiverged)
+		if !errors.Is(first, test.expected) || !errors.Is(second, certifier.ErrDiverged) {
+			t.Errorf("%s: the errors are %v and %v, expected %v and %v", name, first, second, test.expected, certifier.ErrDiverged)
+		}
+	}
+}
