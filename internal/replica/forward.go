@@ -95,12 +95,15 @@ func (f *forwardedRequests) addRefusals(reader *codec.Reader, gate *flow.Gate) {
 	}
 }
 
-// refuseSpans takes the refusals of a flow.Forwarder, and gives them to gate.
+// refuseSpans takes the refusals of a flow.Forwarder, and gives those of open requests to gate.
 func (f *forwardedRequests) refuseSpans(spans []flow.Span[*forwardedRequest], gate *flow.Gate) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
 	for _, span := range spans {
+		if f.byID[span.Request.id] == nil {
+			continue
+		}
 		for index := span.FirstIndex; index < span.EndIndex; index++ {
 			span.Request.refuseLocked(now, index, true, gate)
 		}

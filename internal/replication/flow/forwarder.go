@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 const (
@@ -62,7 +64,9 @@ type Forwarder[Request any] struct {
 	// recentBytes were acknowledged, and have decayed until acknowledgmentTime.
 	recentBytes        float64
 	acknowledgmentTime time.Time
-	accounts           map[uint64]*forwardedAccount[Request]
+	// silenceEnd is the last time at which nothing had been acknowledged for minStall.
+	silenceEnd time.Time
+	accounts   map[uint64]*forwardedAccount[Request]
 	// backlogs holds the accounts with waiting spans, in the order of their turns.
 	backlogs     []*forwardedAccount[Request]
 	waitingBytes int
@@ -103,6 +107,7 @@ func (f *Forwarder[Request]) Clear() {
 
 // Add takes the writes of request.
 func (f *Forwarder[Request]) Add(now time.Time, request Request, writes [][]byte, keyIndexes KeyIndexes) (output ForwarderOutput[Request]) {
+	f.recordSilence(now)
 	f.releaseWaiting(now, &output)
 	windowEnd := f.getWindowEnd(now)
 	// sent is the span that the next write extends unless it waits, and previous the account of the last write if that waits.
@@ -129,6 +134,7 @@ func (f *Forwarder[Request]) Add(now time.Time, request Request, writes [][]byte
 
 // Acknowledge takes a marker that the leader has returned. With 0, it only lets time pass, which the caller must do while it waits.
 func (f *Forwarder[Request]) Acknowledge(now time.Time, marker int64) (output ForwarderOutput[Request]) {
+	f.recordSilence(now)
 	if marker > f.acknowledgedOffset && marker <= f.markedOffset {
 		f.recentBytes = f.getRecentBytes(now) + float64(marker-f.acknowledgedOffset)
 		f.acknowledgedOffset, f.acknowledgmentTime = marker, now
@@ -141,6 +147,18 @@ func (f *Forwarder[Request]) Acknowledge(now time.Time, marker int64) (output Fo
 	f.releaseWaiting(now, &output)
 	f.addMarker(now, &output)
 	return output
+}
+
+func (f *Forwarder[Request]) recordSilence(now time.Time) {
+	if now.Sub(f.acknowledgmentTime) >= minStall {
+		f.silenceEnd = now
+	}
+}
+
+// hasTimedOut does not count the silence of a leader, which is no fault of the account, until the request of span has ended.
+func (f *Forwarder[Request]) hasTimedOut(now time.Time, span waitingSpan[Request]) bool {
+	wait := now.Sub(span.arrival)
+	return min(wait, now.Sub(f.silenceEnd)) > burstWait || wait > api.WriteWaitSeconds*time.Second
 }
 
 func (o *ForwarderOutput[Request]) addSent(span Span[Request]) {
@@ -191,7 +209,7 @@ func (f *Forwarder[Request]) addWaiting(account *forwardedAccount[Request], adde
 	return account
 }
 
-// releaseWaiting sends one span of each backlog in turn, until the window is full or none waits. It then refuses those that have waited for burstWait.
+// releaseWaiting sends one span of each backlog in turn, until the window is full or none waits. It then refuses those that have timed out.
 func (f *Forwarder[Request]) releaseWaiting(now time.Time, output *ForwarderOutput[Request]) {
 	for len(f.backlogs) > 0 && f.sentOffset < f.getWindowEnd(now) {
 		account := f.backlogs[0]
@@ -203,7 +221,7 @@ func (f *Forwarder[Request]) releaseWaiting(now time.Time, output *ForwarderOutp
 		}
 	}
 	f.backlogs = slices.DeleteFunc(f.backlogs, func(account *forwardedAccount[Request]) bool {
-		for account.waitingBytes > 0 && now.Sub(account.waiting[0].arrival) > burstWait {
+		for account.waitingBytes > 0 && f.hasTimedOut(now, account.waiting[0]) {
 			output.Refused = append(output.Refused, f.takeOldest(account))
 		}
 		return account.waitingBytes == 0

@@ -107,6 +107,33 @@ func TestImportOnALongFastLinkIsNotRefused(t *testing.T) {
 	}
 }
 
+// The load is that of a whole cluster, through one follower. One account has a twentieth of it.
+func TestOrdinaryLoadNeverWaitsForTheWindow(t *testing.T) {
+	const requestInterval, requestWriteCount = 5 * ms, 100
+	for _, roundTrip := range []time.Duration{ms, 150 * ms} {
+		m := newLinkModel(100_000_000, roundTrip)
+		for number := range int(2 * time.Second / requestInterval) {
+			names := slices.Concat(listNames(fmt.Sprint(number, "."), requestWriteCount*19/20), listNames(fmt.Sprint("busy/", number, "."), requestWriteCount/20))
+			if m.addRequest(testWriteBytes, names...); m.waitingBytes > 0 && (roundTrip == ms || m.now > time.Second) {
+				t.Fatalf("with a round trip of %v, %d bytes wait at %v, expected none", roundTrip, m.waitingBytes, m.now)
+			}
+			m.advanceTime(requestInterval)
+		}
+	}
+}
+
+func TestPauseOfTheLeaderRefusesNoWriteOfAnOpenRequest(t *testing.T) {
+	m := newLinkModel(100_000_000, ms)
+	m.freeTime = 2800 * ms
+	for number := range 40 {
+		m.addRequest(10_000, listNames(fmt.Sprintf("importer/%03d", number), 10)...)
+		m.advanceTime(testInterval)
+	}
+	if len(m.refused) > 0 || len(m.sent) != 400 {
+		t.Errorf("%d writes were refused and %d sent, expected 0 and 400", len(m.refused), len(m.sent))
+	}
+}
+
 func TestLostMarkersDelayOnlyABacklogUntilTheNext(t *testing.T) {
 	m := newLinkModel(100_000_000, ms)
 	m.losesMarkers = true

@@ -55,7 +55,7 @@ func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units) {
 	if r.sampledWork += blockWork; elapsed <= drainCheckDelay-burstWait {
 		r.sampleStart, r.sampledWork = now, 0
 	}
-	if queuedWork == 0 && elapsed >= r.outage { // The last retries can follow that late.
+	if queuedWork == 0 && elapsed >= maxStall { // Until then, the backlog may still be at the clients or in an intake.
 		r.outage = 0
 	}
 	if elapsed >= drainCheckDelay && !r.isChecked {
