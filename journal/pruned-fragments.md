@@ -84,6 +84,19 @@ All are from the replay, with `DIST=1` unless noted, and give the loads a write 
 | A lifetime from the size of one path, in place of the pruned leaf's | 2.92 | 2.86 |
 | Prefetching the leaves of 16 visits together, and allocating from a `HeapCache`: CPU time of the evictor, in µs a write | 28 | 21 |
 
+### The memory that a whole leaf pays for
+
+A whole leaf's hits are those of new paths, but it was charged its whole size. With most paths known, as in `$accounts`, pruning then saved a third of the memory and caused a miss for each further path.
+It is now charged only what exceeds its pruned form, as far as the hits of known paths pay for that. The replay is that of [memory-loan.md](memory-loan.md#method).
+
+| Reads a write | Before | After |
+|---|--:|--:|
+| That charge, together with the next row | 2.39 | 2.25 |
+| With the schema of 664d71fe: a whole leaf with a hit drops the pruned form beside it | 3.11 | 3.11, and 0.6% fewer until then |
+| That schema: always subtracting the pruned form, which kept too much of `likes/by_post` | 3.11 | 2.98 |
+| Dropped: separate classes for the loads of queries, of writes and beside a pruned leaf; and for keys that missed before | 2.98 | 2.92; 2.92, and equal until then |
+| Dropped: a visit in the middle of only every fourth lifetime. It saved no CPU time | 3.11 | 3.17 |
+
 ### What gained nothing
 
 | Tried | Loads a write | µs a write |

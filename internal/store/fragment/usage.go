@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
 
 // usage records which paths of a fragment are worth keeping when its leaf is pruned. It is the only part of a reachable
@@ -41,6 +42,13 @@ func (u *usage) initializeUsage(usedItems, knownItems uint64) {
 	*(*[2]uint64)(unsafe.Pointer(u)) = [2]uint64{usedItems, knownItems}
 }
 
+// Clone returns a copy of f, with its marks.
+func (f *Fragment) Clone(allocator node.Allocator) *Fragment {
+	clone := (*Fragment)(allocator.Allocate(f.GetAllocatedBytes()))
+	copy(unsafe.Slice((*byte)(unsafe.Pointer(clone)), f.byteCount), f.getBlock())
+	return clone
+}
+
 // getMarkedItems returns the entries whose paths Prune keeps.
 func (f *Fragment) getMarkedItems() uint64 {
 	if used := f.usedItems.Load(); used != scannedItems {
@@ -54,16 +62,21 @@ type UsageSummary struct {
 	// UsedCount is the number of entries at which searches have ended, and NewCount that of those which had no earlier use.
 	UsedCount, NewCount int
 	IsScanned           bool
+	// KnownCount is the number of paths that Prune would keep, and ByteCount the size of the leaf's blocks.
+	KnownCount, ByteCount int
 }
 
 // CollectUsage adds the uses of the cached leaf subtree since the last call to summary, and makes their paths known.
 func CollectUsage(summary *UsageSummary, subtree node.Reference) {
 	if subtree.GetType() == node.InnerType {
+		summary.ByteCount += node.InnerBytes
 		CollectUsage(summary, subtree.GetInner().Children[0].Load())
 		CollectUsage(summary, subtree.GetInner().Children[1].Load())
 		return
 	}
 	f := Get(subtree)
+	summary.ByteCount += slab.Round(f.GetAllocatedBytes())
+	summary.KnownCount += f.CountMarkedPaths()
 	if f.usedItems.Load() == 0 {
 		return
 	}

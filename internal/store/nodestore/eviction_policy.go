@@ -1,6 +1,8 @@
 package nodestore
 
 import (
+	"math/bits"
+
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 )
@@ -10,7 +12,8 @@ import (
 //
 // A miss costs one read whatever its size. So memory is best spent if each leaf stays until its hits fall below one for each
 // hitByteTicks, and a lifetime is that over the leaf's size, times a factor. Each class of each tree learns its factor from the hits
-// in the second halves of its lifetimes. See journal/pruned-fragments.md.
+// in the second halves of its lifetimes. The hits of a whole leaf are those that its pruned form would miss, so they pay only for the memory
+// beyond that form, as far as that would pay for itself. See journal/pruned-fragments.md.
 type evictionPolicy struct {
 	// classes is indexed by the tree's index in the leafTable, and by leafState.getClassIndex.
 	classes [][leafClassCount]classStatistics
@@ -31,6 +34,8 @@ type classStatistics struct {
 	// factor is 0 before the first use.
 	factor              float64
 	hitCount, byteTicks int64
+	// knownHitCount and prunedByteTicks are the hits and the memory that the pruned forms of whole leaves would have had.
+	knownHitCount, prunedByteTicks int64
 }
 
 func (p *evictionPolicy) getClass(treeIndex uint32, state leafState) *classStatistics {
@@ -56,6 +61,12 @@ func (c *classStatistics) getHalfTickCount(byteCount int64) uint32 {
 	return uint32(min(max(c.factor*hitByteTicks/2/float64(byteCount), 1), maxHalfTickCount))
 }
 
+// addPrunedSample precedes addSample for a whole leaf, whose pruned form would have taken byteTicks.
+func (c *classStatistics) addPrunedSample(byteTicks int64, hitCount int) {
+	c.prunedByteTicks += byteTicks
+	c.knownHitCount += int64(hitCount)
+}
+
 // addSample counts a second half that has taken byteTicks.
 func (c *classStatistics) addSample(byteTicks int64, isHit bool) {
 	const step, minFactor, maxFactor = 1.25, 1.0 / 256, 4
@@ -67,7 +78,7 @@ func (c *classStatistics) addSample(byteTicks int64, isHit bool) {
 	if c.hitCount < 2*minHitCount && c.byteTicks < minHitCount*hitByteTicks {
 		return
 	}
-	if c.hitCount*hitByteTicks > c.byteTicks {
+	if c.hitCount*hitByteTicks+min(c.knownHitCount*hitByteTicks, c.prunedByteTicks) > c.byteTicks {
 		*c = classStatistics{factor: min(c.factor*step, maxFactor)}
 	} else {
 		*c = classStatistics{factor: max(c.factor/step, minFactor)}
@@ -83,6 +94,9 @@ type leafUse struct {
 	isHit                bool
 	// hasUsedPath means that a search has ended in a whole leaf.
 	hasUsedPath bool
+	// prunedBytes is about the size of the pruned form of a whole leaf, and knownHitCount the number of its paths that were used.
+	prunedBytes   int64
+	knownHitCount int
 	// pruned is nil for a whole leaf.
 	pruned *fragment.Fragment
 }
@@ -96,11 +110,17 @@ func takeUse(stub *node.Stub, state leafState) leafUse {
 		return use
 	}
 	use := leafUse{byteCount: estimateCachedBytes(stub), unitBytes: estimateCachedBytes(stub)}
-	if subtree == 0 || state.has(scheduledFlag) && !state.has(node.UsedFlag) {
+	if subtree == 0 || state.isIdleInFirstHalf() {
 		return use
 	}
 	var summary fragment.UsageSummary
-	if fragment.CollectUsage(&summary, subtree); summary.IsScanned {
+	fragment.CollectUsage(&summary, subtree)
+	use.byteCount = int64(summary.ByteCount)
+	use.prunedBytes = min(estimatePrunedBytes(stub, summary.KnownCount), use.byteCount)
+	if state.has(scheduledFlag) && !state.has(node.UsedFlag) {
+		return use
+	}
+	if use.knownHitCount = summary.UsedCount - summary.NewCount; summary.IsScanned {
 		use.form = scannedFlag
 	}
 	use.hasUsedPath = summary.UsedCount > 0
@@ -109,12 +129,20 @@ func takeUse(stub *node.Stub, state leafState) leafUse {
 	return use
 }
 
+// estimatePrunedBytes returns about the size of the pruned leaf of stub with pathCount paths.
+func estimatePrunedBytes(stub *node.Stub, pathCount int) int64 {
+	const siblingBytes = 41
+	entryCount := int(stub.GetCount())
+	siblingCount := bits.Len(uint(entryCount / max(pathCount, 1)))
+	return int64(pathCount * (int(stub.ByteCount)/entryCount + siblingCount*siblingBytes))
+}
+
 // verdict is the outcome of a visit.
 type verdict uint8
 
 const (
 	keepLeaf verdict = iota
-	// trimLeaf removes the paths of a pruned leaf that are no longer marked.
+	// trimLeaf removes the paths of a pruned leaf that are no longer marked, or the pruned leaf beside a whole one.
 	trimLeaf
 	// pruneLeaf is expireLeaf for a whole leaf whose known paths are in use. It stays if they have no pruned form.
 	pruneLeaf
@@ -127,7 +155,9 @@ func (p *evictionPolicy) visitLeaf(due dueLeaf) (result verdict) {
 	state := leafState(due.stub.Usage.And(^uint32(node.UsedFlag)))
 	use := takeUse(due.stub, state)
 	if class := p.getClass(due.treeIndex, state); state.has(secondHalfFlag) && !state.has(earlyHitFlag) {
-		class.addSample(use.byteCount*int64(class.getHalfTickCount(use.unitBytes)), use.isHit)
+		tickCount := int64(class.getHalfTickCount(use.unitBytes))
+		class.addPrunedSample(use.prunedBytes*tickCount, use.knownHitCount)
+		class.addSample(use.byteCount*tickCount, use.isHit)
 	}
 	switch {
 	case !state.has(scheduledFlag):
@@ -143,7 +173,7 @@ func (p *evictionPolicy) visitLeaf(due dueLeaf) (result verdict) {
 		}
 	default:
 		state = state&scannedFlag | use.form | min(state&levelMask+levelUnit, levelMask)
-		if use.pruned != nil && use.pruned.ForgetUnusedPaths() {
+		if use.pruned != nil && use.pruned.ForgetUnusedPaths() || use.pruned == nil && due.stub.Pruned.Load() != 0 {
 			result = trimLeaf
 		}
 	}

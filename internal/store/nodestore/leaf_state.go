@@ -25,6 +25,11 @@ const (
 
 func (s leafState) has(flag leafState) bool { return s&flag != 0 }
 
+// isIdleInFirstHalf reports whether the next visit can judge a whole leaf without reading it.
+func (s leafState) isIdleInFirstHalf() bool {
+	return s&(scheduledFlag|secondHalfFlag|node.UsedFlag) == scheduledFlag
+}
+
 func (s leafState) getClassIndex() leafState { return s & classMask / prunedFlag }
 
 // getDueTick returns the tick of the next visit, which is near tick.

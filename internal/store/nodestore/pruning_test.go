@@ -197,6 +197,48 @@ func TestLifetimeFollowsTheLateHits(t *testing.T) {
 	}
 }
 
+// TestWholeLeafPaysOnlyForItsMemoryBeyondAUsefulPrunedForm has hits that pay for half of a leaf, whose pruned form takes three quarters.
+func TestWholeLeafPaysOnlyForItsMemoryBeyondAUsefulPrunedForm(t *testing.T) {
+	const byteCount, hitInterval = 4 << 10, 2 * hitByteTicks / (4 << 10)
+	for knownHitCount, isWorthKeeping := range []bool{false, true} {
+		g, class := newGenerator(1), classStatistics{factor: 0.25}
+		for range 100_000 {
+			halfTickCount := int64(class.getHalfTickCount(byteCount))
+			class.addPrunedSample(byteCount*3/4*halfTickCount, knownHitCount)
+			class.addSample(byteCount*halfTickCount, g.Int64N(hitInterval) < halfTickCount)
+		}
+		if isKept := class.factor > 0.25; isKept != isWorthKeeping {
+			t.Errorf("with knownHitCount %d the factor went from 0.25 to %g, expected a rise: %v", knownHitCount, class.factor, isWorthKeeping)
+		}
+	}
+}
+
+func TestBusyWholeLeafDropsItsPrunedForm(t *testing.T) {
+	store, _ := newGenerator(1).openNumbers(t, 64<<20)
+	readNumbers := func(count int) {
+		for number := range count {
+			_, _, err := store.Latest().Tree("numbers").Get(getNumberKey(number))
+			requireNoError(t, err)
+		}
+	}
+	readNumbers(1)
+	requireNoError(t, pruneLeaves(store, nil))
+	readNumbers(20)
+	stub := nodetrie.FindStub(store.Latest().trees["numbers"].getRoot(), getNumberKey(0))
+	if stub.Subtree.Load() == 0 || stub.Pruned.Load() == 0 {
+		t.Fatal("the stub lacks a whole or a pruned leaf, expected both")
+	}
+	for range 10 {
+		_, err := store.evictor.runStep(func() int64 { return 1 }, true)
+		requireNoError(t, err)
+		readNumbers(20)
+	}
+	if stub.Subtree.Load() == 0 || stub.Pruned.Load() != 0 {
+		t.Errorf("Subtree is %#x and Pruned %#x, expected only the first", stub.Subtree.Load(), stub.Pruned.Load())
+	}
+	checkAccounting(t, store)
+}
+
 // TestCleanerFreesTheRecordOfAChangingPrunedLeaf commits between each write of the cleaner and its change of the link. The
 // replacements keep the delta short, so no commit would ever load the leaf.
 func TestCleanerFreesTheRecordOfAChangingPrunedLeaf(t *testing.T) {
