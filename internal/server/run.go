@@ -57,7 +57,6 @@ func Run(ctx context.Context, options Options) error {
 	replicaConfig.LostVoters = options.LostVoters
 	logger := options.Logger.With("replica", replicaConfig.Index)
 	configureScheduler()
-	configureGarbageCollector(ctx, replicaConfig.Settings)
 
 	certificate, err := loadTLSCertificate(directory, replicaConfig.Settings)
 	if err != nil {
@@ -92,7 +91,9 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	logger.Info("listening", "client", replicaConfig.ClientListen, "peer", replicaConfig.PeerListen, "admin", replicaConfig.AdminListen, "memory", replicaConfig.Memory.String())
-	return newServer(served, replicaConfig.Settings, logger, metrics, polled).run(ctx, clients, adminListener)
+	s := newServer(served, replicaConfig.Settings, logger, metrics, polled)
+	s.configureGarbageCollector(ctx)
+	return s.run(ctx, clients, adminListener)
 }
 
 // configureScheduler gives a single core several threads, unless the environment says otherwise. With one, each
@@ -106,11 +107,15 @@ func configureScheduler() {
 }
 
 // configureGarbageCollector leaves alone what the environment sets.
-func configureGarbageCollector(ctx context.Context, settings config.Settings) {
-	memory := int64(settings.Memory)
+func (s *server) configureGarbageCollector(ctx context.Context) {
+	memory, transferBytes := int64(s.settings.Memory), s.settings.GetTransferBytes()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The Go runtime counts neither the cache nor the large responses.
-		go heap.LimitMemory(ctx, memory-settings.GetCacheBytes()-settings.GetTransferBytes()-min(memory/16, unmanagedBytes))
+		lender := heap.Lender{
+			HeapBytes: memory - s.settings.GetCacheBytes() - transferBytes - min(memory/16, unmanagedBytes), TransferBytes: transferBytes,
+			WithholdTransferBytes: s.transfers.withholdBytes, SetLoanLimit: s.replica.SetLoanLimit,
+		}
+		go lender.Run(ctx)
 	}
 	if os.Getenv("GOGC") == "" {
 		go heap.LimitHeadroom(ctx, max(memory/headroomMemoryDivisor, minHeadroomBytes))

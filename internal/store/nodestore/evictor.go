@@ -35,7 +35,7 @@ type evictor struct {
 
 func (e *evictor) initialize(store *Store) {
 	e.store = store
-	e.allocator.Heap = store.cache.memory
+	e.allocator.Heap, e.allocator.MayBorrow = store.cache.memory, true
 	e.builder.Allocator = &e.allocator
 }
 
@@ -51,6 +51,7 @@ func (e *evictor) getUnselectedBytes() int64 {
 func (e *evictor) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { e.runWorker(ctx) })
+	workers.Go(func() { e.store.runRelocator(ctx) })
 	e.runWorker(ctx)
 	workers.Wait()
 }
@@ -157,7 +158,7 @@ func (e *evictor) planEviction(due dueLeaf, verdict verdict, canWrite bool) (upd
 		update.needsRecord = stub.GetLocation() == 0 || canWrite && len(stub.GetDelta()) >= s.limits.MergedDeltaBytes
 	} else if old := stub.Pruned.Load(); old != 0 {
 		freedBytes = getPrunedBytes(old)
-		if verdict == trimLeaf {
+		if verdict == trimLeaf && subtree == 0 {
 			update.pruned = e.builder.Prune(old, int(freedBytes))
 		}
 	}

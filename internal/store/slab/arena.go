@@ -15,8 +15,10 @@ const (
 // none is large enough does coalesce join the neighbors, all at once.
 type arena struct {
 	// stacks is indexed by the number of lines. runs has the longer free extents.
-	stacks     [maxLineCount + 1][]Address
-	runs       []Extent
+	stacks [maxLineCount + 1][]Address
+	runs   []Extent
+	// stackMask has a bit for each stack that is not empty, and for some that are.
+	stackMask  [maxLineCount/64 + 1]uint64
 	chunkCount int
 	// transferredLineCount is the number of lines that the arena has received from another, less those that it has given.
 	transferredLineCount int
@@ -55,14 +57,19 @@ func (a *arena) addFree(start Address, lineCount int) {
 	if lineCount > maxLineCount {
 		a.runs = append(a.runs, newExtent(start, lineCount))
 	} else if lineCount > 0 {
-		a.stacks[lineCount] = append(a.stacks[lineCount], start)
+		a.push(start, lineCount)
 	}
+}
+
+func (a *arena) push(start Address, lineCount int) {
+	a.stacks[lineCount] = append(a.stacks[lineCount], start)
+	a.stackMask[lineCount/64] |= 1 << (lineCount % 64)
 }
 
 func (a *arena) free(start Address, lineCount int) {
 	a.freedLineCount += lineCount
 	a.freeLineCount += lineCount
-	a.stacks[lineCount] = append(a.stacks[lineCount], start)
+	a.push(start, lineCount)
 }
 
 // takeBlocks fills destination from its end with blocks of lineCount lines, and returns the part for which it has none.
@@ -91,12 +98,19 @@ func (a *arena) takeBlocks(destination []Address, lineCount int) []Address {
 
 // takeLarger returns the shortest free extent of more than lineCount lines, or 0.
 func (a *arena) takeLarger(lineCount int) Extent {
-	for size := lineCount + 1; size <= maxLineCount; size++ {
+	for size := lineCount + 1; size <= maxLineCount; {
+		word := a.stackMask[size/64] >> (size % 64)
+		if word == 0 {
+			size = size&^63 + 64
+			continue
+		}
+		size += bits.TrailingZeros64(word)
 		if last := len(a.stacks[size]) - 1; last >= 0 {
 			start := a.stacks[size][last]
 			a.stacks[size] = a.stacks[size][:last]
 			return newExtent(start, size)
 		}
+		a.stackMask[size/64] &^= 1 << (size % 64)
 	}
 	last := len(a.runs) - 1
 	if last < 0 {
@@ -149,6 +163,27 @@ func (s *lineSet) findNext(start int, skipped uint64) int {
 	return chunkLineCount
 }
 
+// removeFreeExtents passes each free extent whose start isSelected to visit. It leaves freeLineCount as it is.
+func (a *arena) removeFreeExtents(isSelected func(start Address) bool, visit func(start Address, lineCount int)) {
+	for lineCount, stack := range &a.stacks {
+		kept := stack[:0]
+		for _, start := range stack {
+			if isSelected(start) {
+				visit(start, lineCount)
+			} else {
+				kept = append(kept, start)
+			}
+		}
+		a.stacks[lineCount] = kept
+	}
+	a.runs = slices.DeleteFunc(a.runs, func(run Extent) bool {
+		if isSelected(run.GetStart()) {
+			visit(run.GetStart(), run.countLines())
+		}
+		return isSelected(run.GetStart())
+	})
+}
+
 // coalesce joins the adjacent free extents of the next stripe. It removes the chunks that are wholly free from a, and returns them.
 func (a *arena) coalesce() (freeChunks []Address) {
 	freeLines := map[Address]*lineSet{}
@@ -166,23 +201,7 @@ func (a *arena) coalesce() (freeChunks []Address) {
 	a.stripe++
 	stripeMask := Address(a.countStripes() - 1)
 	isInStripe := func(start Address) bool { return (start/chunkBytes-a.stripe)&stripeMask == 0 }
-	for lineCount, stack := range &a.stacks {
-		kept := stack[:0]
-		for _, start := range stack {
-			if isInStripe(start) {
-				markFree(start, lineCount)
-			} else {
-				kept = append(kept, start)
-			}
-		}
-		a.stacks[lineCount] = kept
-	}
-	a.runs = slices.DeleteFunc(a.runs, func(run Extent) bool {
-		if isInStripe(run.GetStart()) {
-			markFree(run.GetStart(), run.countLines())
-		}
-		return isInStripe(run.GetStart())
-	})
+	a.removeFreeExtents(isInStripe, markFree)
 	roundLineCount := a.countLines() / coalescingDivisor
 	a.freedLineCount = max(min(a.freedLineCount, roundLineCount)-roundLineCount/a.countStripes(), 0)
 	slices.Sort(chunks) // Allocation then prefers one end of the arena, which lets the other drain.
