@@ -38,8 +38,7 @@ func (g *PreparedGroup) commit(target *store.Store) error {
 		e.pruneBefore(batch, target.Latest(), ratesTree, e.timestamp)
 	}
 	var writers sync.WaitGroup
-	changedTrees := e.listChangedTrees()
-	for _, changes := range changedTrees {
+	for _, changes := range e.listChangedTrees() {
 		writers.Go(func() { changes.writeChanges(batch.Tree(changes.treeName, changes.kind)) })
 	}
 	if e.isLast {
@@ -51,11 +50,8 @@ func (g *PreparedGroup) commit(target *store.Store) error {
 	if writers.Wait(); e.err != nil {
 		return e.err
 	}
-	if g.prefetch.Wait(); g.isPrefetched && !target.IsCongested() {
-		for _, changes := range changedTrees {
-			batch.Tree(changes.treeName, changes.kind).SkipPrefetch()
-		}
-	}
+	batch.SetPrefetch(g.prefetch)
+	defer g.prefetch.Wait() // It reads the keys of the workspace.
 	_, err := batch.Commit()
 	return err
 }

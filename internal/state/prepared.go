@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -26,9 +25,8 @@ type PreparedGroup struct {
 	referenceCount int
 	blockEffects   *Effects
 	isEmpty        bool
-	// prefetch waits for the loads of startPrefetch. isPrefetched then means that they have all succeeded.
-	prefetch     sync.WaitGroup
-	isPrefetched bool
+	// prefetch is that of startPrefetch, or nil.
+	prefetch *store.Prefetch
 }
 
 // IsLast reports whether g completes its block.
@@ -151,7 +149,7 @@ func (b *blockExecution) submitGroup(g *PreparedGroup) error {
 	g.dropUnchangedDocuments()
 	m.mutex.Lock()
 	if !m.store.IsResident() {
-		g.startPrefetch(m.store, slices.Clone(m.pending))
+		g.startPrefetch(m.store, m.pending)
 	}
 	m.pending = append(m.pending, g)
 	m.mutex.Unlock()
@@ -165,12 +163,11 @@ func (g *PreparedGroup) startPrefetch(target *store.Store, earlier []*PreparedGr
 	for _, changes := range g.listChangedTrees() {
 		trees = append(trees, store.ChangedKeys{TreeName: changes.treeName, Keys: changes.keys, IsDeleted: changes.isDeleted})
 	}
-	g.prefetch.Go(func() {
-		for _, previous := range earlier {
-			previous.prefetch.Wait()
-		}
-		g.isPrefetched = target.PrefetchChanges(trees, math.MaxInt)
-	})
+	var previous *store.Prefetch
+	if len(earlier) > 0 {
+		previous = earlier[len(earlier)-1].prefetch
+	}
+	g.prefetch = target.StartPrefetch(trees, math.MaxInt, previous)
 }
 
 // acquirePending returns the last submitted group with a new reference, or nil if it is committed.

@@ -31,7 +31,7 @@ func (f *fixture) reopenOnDisk(t *testing.T) *readCounts {
 			counts.total.Add(1)
 			if stack := debug.Stack(); bytes.Contains(stack, []byte(".Tree.Get(")) || bytes.Contains(stack, []byte(".Tree.ScanFrom(")) {
 				counts.single.Add(1)
-			} else if bytes.Contains(stack, []byte(".prefetchChanges.")) {
+			} else if bytes.Contains(stack, []byte(".loadRange(")) {
 				counts.prefetched.Add(1)
 			}
 		}

@@ -8,12 +8,15 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -22,6 +25,8 @@ type Batch struct {
 	base  *Snapshot
 	mutex sync.Mutex // Guards trees.
 	trees map[string]*BatchTree
+	// prefetch is the argument of SetPrefetch, or nil.
+	prefetch *Prefetch
 }
 
 // NewBatch starts a batch on the latest snapshot. A batch that is never committed has no effect.
@@ -36,8 +41,6 @@ type BatchTree struct {
 	*changeBuffers
 	// err is the first invalid call, which Commit reports.
 	err error
-	// skipsPrefetch is set by SkipPrefetch.
-	skipsPrefetch bool
 	// result is that of the commit.
 	result treeResult
 }
@@ -127,8 +130,9 @@ func (t *BatchTree) DeleteRange(r trie.Range) error {
 	})
 }
 
-// SkipPrefetch declares that Store.PrefetchChanges has loaded the leaves of the changes. The commit still loads any that it misses.
-func (t *BatchTree) SkipPrefetch() { t.skipsPrefetch = true }
+// SetPrefetch declares that prefetch, which may be nil, loads the leaves of the changes to its trees. The commit still loads any
+// that it misses.
+func (b *Batch) SetPrefetch(prefetch *Prefetch) { b.prefetch = prefetch }
 
 // Commit hashes the changes, with the trees in parallel, and makes the result the latest snapshot.
 // After an error the store is unchanged. The batch must not be used again.
@@ -137,8 +141,8 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	if b.base.version == math.MaxUint32-1 {
 		return nil, fmt.Errorf("store has made %d commits since it was opened, expected it to be reopened", b.base.version)
 	}
-	if !s.IsResident() {
-		s.prefetchChanges(b.listKeys(), math.MaxInt, executionRead) // Before it takes writerMutex, for which the evictor would wait.
+	if !s.IsResident() || b.prefetch != nil {
+		b.loadLeaves()
 	}
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
@@ -149,7 +153,7 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	trees := slices.SortedFunc(maps.Values(b.trees), func(a, b *BatchTree) int { return len(b.changes) - len(a.changes) })
 	var group errgroup.Group
 	for _, tree := range trees {
-		group.Go(func() error { return tree.commit(s.getWriter(tree.name)) })
+		group.Go(func() error { return tree.commit(s.getWriter(tree.name), b.prefetch) })
 	}
 	s.recycler.recycleExpired(0)
 	if err := group.Wait(); err != nil {
@@ -161,10 +165,25 @@ func (b *Batch) Commit() (*Snapshot, error) {
 	return s.publish(b.base, trees), nil
 }
 
+// loadLeaves loads the leaves that b.prefetch does not, and waits for half of those that it does. The commit then takes about as long
+// as the other half. An earlier start would only hold writerMutex longer, for which the evictor and the cleaner wait.
+func (b *Batch) loadLeaves() {
+	s := b.base.store
+	s.newPrefetch(b.listKeys(), math.MaxInt).run(executionRead, nil)
+	if b.prefetch == nil {
+		return
+	}
+	if <-b.prefetch.halfDone; b.prefetch.hasFailed.Load() || s.IsCongested() {
+		b.prefetch.Wait()
+		b.prefetch = nil
+		b.loadLeaves()
+	}
+}
+
 // listKeys returns the keys of b that still need a prefetch.
 func (b *Batch) listKeys() (trees []engine.ChangedKeys) {
 	for _, tree := range b.trees {
-		if tree.skipsPrefetch {
+		if b.prefetch.hasTree(tree.name) {
 			continue
 		}
 		tree.keys = tree.keys[:0]
@@ -176,9 +195,9 @@ func (b *Batch) listKeys() (trees []engine.ChangedKeys) {
 	return trees
 }
 
-func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {
+func (t *BatchTree) commit(writer *nodetrie.Writer, prefetch *Prefetch) (err error) {
 	if err = t.err; err == nil && len(t.changes) > 0 {
-		if err = t.commitAtOnce(writer); errors.Is(err, errCacheFull) {
+		if err = t.commitAtOnce(writer, prefetch); errors.Is(err, errCacheFull) {
 			t.result, err = t.base.snapshot.store.commitInSlices(t.base.snapshot, t.base.state, writer, t.changes)
 		}
 	}
@@ -189,10 +208,13 @@ func (t *BatchTree) commit(writer *nodetrie.Writer) (err error) {
 }
 
 // commitAtOnce returns errCacheFull unless the cache has room for the leaves that it has to load.
-func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer) error {
+func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer, prefetch *Prefetch) error {
 	base := t.base.snapshot
-	source := takeSource(base, t.treeKey, commitRead)
+	source := &prefetchedSource{source: takeSource(base, t.treeKey, commitRead), prefetch: prefetch}
 	defer source.release()
+	if prefetch != nil {
+		source.pending = prefetch.ranges[t.name]
+	}
 	root := t.base.state.getRoot()
 	root.Kind = t.kind
 	result, err := writer.CommitInWorkspace(&t.workspace, root, t.changes, base.version+1, source)
@@ -203,7 +225,8 @@ func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer) error {
 // publish makes base with the results of trees the latest snapshot. The caller holds writerMutex.
 func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 	states := maps.Clone(base.trees)
-	var replacedBytes int64
+	var replacedBytes atomic.Int64
+	var retirements sync.WaitGroup
 	for _, tree := range trees {
 		if result := &tree.result; len(tree.changes) > 0 {
 			if result.Root.Reference == 0 {
@@ -211,19 +234,15 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 			} else if result.Root.Reference != tree.base.state.getRoot().Reference {
 				states[tree.name] = newTreeState(tree.name, result.Root)
 			}
-			s.cache.leaves.recordChanges(tree.treeKey, result.AddedStubs, result.RemovedStubs)
-			retired := nodetrie.BlockList{ByteCount: result.Retired.ByteCount}
-			retired.Blocks = append(make([]nodetrie.Block, 0, len(result.Retired.Blocks)+len(result.RemovedStubs)), result.Retired.Blocks...)
-			for _, stub := range result.RemovedStubs {
-				retired.AddSubtree(stub.Pruned.Load())
-			}
-			s.accountStubs(result.AddedStubs, result.RemovedStubs, base.version+1)
-			s.recycler.retire(retired, result.Orphans)
-			replacedBytes += retired.ByteCount
-			s.recordEvictions(result.evictedCount + len(result.Orphans))
 		}
-		tree.releaseBuffers()
+		retirements.Go(func() {
+			if len(tree.changes) > 0 {
+				replacedBytes.Add(s.retireReplaced(tree.treeKey, &tree.result, base.version+1))
+			}
+			tree.releaseBuffers()
+		})
 	}
+	retirements.Wait()
 	next := newSnapshot(s, states)
 	retiredBytes := s.recycler.supersede(base)
 	next.version = base.version + 1
@@ -231,6 +250,43 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 	s.latest.Store(next)
 	s.raiseLeafLimit()
 	s.cleaner.wakeIfDue()
-	s.cache.recordCommit(time.Now(), replacedBytes, s.recycler.getTurnoverBytes())
+	s.cache.recordCommit(time.Now(), replacedBytes.Load(), s.recycler.getTurnoverBytes())
 	return next
+}
+
+// retireReplaced records the stubs that result adds to and removes from the snapshots from version on, retires the blocks that it has
+// replaced, and returns their size. The stubs have left the CPU cache, so it visits them in groups that it prefetches.
+func (s *Store) retireReplaced(tree treeKey, result *treeResult, version uint32) (replacedBytes int64) {
+	retired := nodetrie.BlockList{ByteCount: result.Retired.ByteCount}
+	retired.Blocks = append(make([]nodetrie.Block, 0, len(result.Retired.Blocks)+len(result.RemovedStubs)), result.Retired.Blocks...)
+	var garbageBytes int64
+	for start := 0; start < max(len(result.AddedStubs), len(result.RemovedStubs)); start += stubGroupLength {
+		added, removed := prefetchStubGroup(result.AddedStubs, start), prefetchStubGroup(result.RemovedStubs, start)
+		for _, stub := range removed {
+			if pruned := stub.Pruned.Load(); pruned != 0 {
+				slab.PrefetchRange(slab.Address(pruned), node.InnerBytes)
+			}
+		}
+		s.cache.leaves.recordChanges(tree, added, removed)
+		for _, stub := range removed {
+			retired.AddSubtree(stub.Pruned.Load())
+		}
+		garbageBytes += s.countStubs(added, removed, version)
+	}
+	s.space.garbageBytes.Add(max(garbageBytes, 0))
+	s.recycler.retire(retired, result.Orphans)
+	s.recordEvictions(result.evictedCount + len(result.Orphans))
+	return retired.ByteCount
+}
+
+// stubGroupLength is small enough for the pages of a group to stay in the TLB.
+const stubGroupLength = 128
+
+// prefetchStubGroup starts to load up to stubGroupLength stubs from start on, and returns them.
+func prefetchStubGroup(stubs []*node.Stub, start int) []*node.Stub {
+	group := stubs[min(start, len(stubs)):min(start+stubGroupLength, len(stubs))]
+	for _, stub := range group {
+		slab.PrefetchRange(slab.GetAddress(stub), 2*node.InnerBytes)
+	}
+	return group
 }

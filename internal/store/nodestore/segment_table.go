@@ -110,9 +110,15 @@ func getIndexBytes(stub *node.Stub) int64 {
 
 // accountStubs records that the snapshots from version on have added in place of removed.
 func (s *Store) accountStubs(added, removed []*node.Stub, version uint32) {
+	s.space.garbageBytes.Add(max(s.countStubs(added, removed, version), 0))
+}
+
+// countStubs is accountStubs for a part of the stubs of a commit. The caller adds up garbageBytes, which is negative if a record
+// passes from a stub of another part to one of added.
+func (s *Store) countStubs(added, removed []*node.Stub, version uint32) (garbageBytes int64) {
 	s.space.mutex.Lock()
 	defer s.space.mutex.Unlock()
-	var indexGrowth, unsavedGrowth, garbageBytes int64
+	var indexGrowth, unsavedGrowth int64
 	var deltaGrowth int
 	for _, stub := range added {
 		// A stub with a delta has inherited its record.
@@ -129,11 +135,11 @@ func (s *Store) accountStubs(added, removed []*node.Stub, version uint32) {
 		unsavedGrowth -= getUnsavedBytes(stub)
 		deltaGrowth -= len(stub.GetDelta())
 	}
-	s.space.garbageBytes.Add(max(garbageBytes, 0))
 	s.space.unsavedBytes.Add(unsavedGrowth)
 	s.cache.indexBytes.Add(indexGrowth)
 	s.cache.deltaBytes.Add(int64(deltaGrowth))
 	s.cache.stubCount.Add(int64(len(added) - len(removed)))
+	return garbageBytes
 }
 
 // describeSegments returns the state of each of sealed.

@@ -52,19 +52,38 @@ func (c *commit) run(root node.Root, version uint32, source node.Source, passes 
 	c.allocator.Allocated = c.allocator.Allocated[:0]
 	defer c.allocator.ReturnSpareBlocks()
 	for _, changes := range passes {
-		for len(changes) > 0 {
-			count, err := c.router.routeBatch(c.result.Root.Reference, changes, source)
-			if err != nil {
-				c.allocator.Heap.Free(c.allocator.Allocated)
-				return Result{}, err
-			}
-			c.applyBatch(c.router.batch)
-			changes = changes[count:]
+		if err := c.applyChanges(changes, source); err != nil {
+			c.allocator.Heap.Free(c.allocator.Allocated)
+			return Result{}, err
 		}
 	}
 	c.dropIntermediateStubs()
 	c.result.allocated = c.allocator.Allocated
 	return c.result, nil
+}
+
+// applyChanges applies the sorted changes whose leaves are cached, loads the leaves of the others with one call of source, and then
+// applies those. So only a change that needs a load takes more than one descent.
+func (c *commit) applyChanges(changes []*Change, source node.Source) error {
+	r := &c.router
+	prefetched, _ := source.(PrefetchedSource)
+	for {
+		r.deferred, r.deferredStub = nil, nil
+		for len(changes) > 0 {
+			count, err := r.routeBatch(c.result.Root.Reference, changes, prefetched)
+			if err != nil {
+				return err
+			}
+			c.applyBatch(r.batch)
+			changes = changes[count:]
+		}
+		if changes = r.deferred; len(changes) == 0 {
+			return nil
+		}
+		if err := r.loadLeaves(c.result.Root.Reference, changes, source); err != nil {
+			return err
+		}
+	}
 }
 
 // applyBatch makes the next root, with all its hashes. It copies the path between two batches twice, which costs less

@@ -210,3 +210,34 @@ func TestLargestEntryIsNotCopiedByItsNeighbors(t *testing.T) {
 		t.Errorf("two keys use %d bytes, expected at most 1 KiB", f.memory.GetUsedBytes())
 	}
 }
+
+// orderedSource loads a leaf only when the commit waits for a key that is at or after it.
+type orderedSource struct {
+	*fixture
+	uncached []*node.Stub
+	// maxLoadCount is the largest number of leaves that one call of WaitForKey has loaded.
+	maxLoadCount int
+}
+
+func (s *orderedSource) WaitForKey(key []byte) {
+	loadCount := 0
+	for ; len(s.uncached) > 0 && bytes.Compare(s.uncached[0].GetLabel().Key, key) <= 0; s.uncached = s.uncached[1:] {
+		s.uncached[0].Subtree.Store(s.readLeaf(s.uncached[0], s.memory))
+		loadCount++
+	}
+	s.maxLoadCount = max(s.maxLoadCount, loadCount)
+}
+
+func TestCommitFollowsItsPrefetchInKeyOrder(t *testing.T) {
+	f := newDefaultFixture(t)
+	f.commit(listPuts(0, 256*200, 2, "a")...)
+	f.evictLeaves(isAlwaysTrue)
+	source := &orderedSource{fixture: f, uncached: f.listStubs()}
+	result, err := f.writer.Commit(f.getLatest().root, listPuts(0, 256*200, 128, "b"), f.version+1, source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(f.loadCounts) > 0 || len(result.RemovedStubs) != 100 || source.maxLoadCount > 16 {
+		t.Errorf("the commit loaded %v leaves, changed %d and waited for %d at once, expected none, 100 and at most 16", f.loadCounts, len(result.RemovedStubs), source.maxLoadCount)
+	}
+}

@@ -95,9 +95,19 @@ func (d *descents) advanceCursors(count int) (activeCount int) {
 	return activeCount
 }
 
-// findClosestItems continues each of cursors inside its fragment.
+// usualPrunedLeafBytes is about the size of one path. Waiting for the header, which has the exact size, would cost more than spare lines.
+const usualPrunedLeafBytes = 512
+
+// findClosestItems continues each of cursors inside its fragment, and starts to load the pruned leaves of the others.
 func findClosestItems(cursors []cursor) {
 	const distance = 4
+	for index := range cursors {
+		if reference := cursors[index].reference; reference.GetType() == node.StubType {
+			if pruned := reference.GetStub().Pruned.Load(); pruned != 0 {
+				slab.PrefetchRange(slab.Address(pruned), usualPrunedLeafBytes)
+			}
+		}
+	}
 	for index := -distance; index < len(cursors); index++ {
 		if ahead := index + distance; ahead < len(cursors) && cursors[ahead].reference.GetType() == node.FragmentType {
 			fragment.Get(cursors[ahead].reference).PrefetchDirectory()

@@ -89,3 +89,12 @@ func (s *keySorter) sortIntegers(entries []sortEntry) {
 	}
 	copy(entries, source)
 }
+
+// SortIndexes returns the indexes of keys in the order in which a commit visits those.
+func SortIndexes(keys [][]byte) []int {
+	indexes := make([]int, len(keys))
+	for position, entry := range new(keySorter).sort(len(keys), func(index int) []byte { return keys[index] }) {
+		indexes[position] = int(entry)
+	}
+	return indexes
+}

@@ -31,6 +31,9 @@ type router struct {
 	fragments []node.Reference
 	// prunedStub is the last stub of batch whose pruned leaf takes its changes, or nil.
 	prunedStub *node.Stub
+	// deferred has the changes that routeBatch has skipped because they need a load. deferredStub is the leaf of the last one.
+	deferred     []*Change
+	deferredStub *node.Stub
 }
 
 // findLabelBit returns the first bit in which key differs from the label of stub, or fragment.NoBit.
@@ -95,24 +98,28 @@ func (r *router) loadLeaves(root node.Reference, changes []*Change, source node.
 	return nil
 }
 
-// routeBatch sets r.batch to those of the first count changes that have an effect on root.
-func (r *router) routeBatch(root node.Reference, changes []*Change, source node.Source) (count int, err error) {
+// routeBatch sets r.batch to those of the first count changes that have an effect on root, and appends those that need a load to r.deferred.
+// prefetched may be nil.
+func (r *router) routeBatch(root node.Reference, changes []*Change, prefetched PrefetchedSource) (count int, err error) {
 	r.batch = r.batch[:0]
 	r.data = r.data[:0]
 	r.fragments = r.fragments[:0]
 	r.prunedStub = nil
 	for count < len(changes) && (r.hasRoom() || r.continuesPrunedLeaf(changes[count])) {
-		cursors, err := r.descendAndLoad(root, changes[count:], source)
-		if err != nil {
-			return 0, err
+		if prefetched != nil {
+			prefetched.WaitForKey(changes[min(count+groupLength, len(changes))-1].Key)
 		}
+		cursors := r.descend(root, changes[count:])
 		findClosestItems(cursors)
 		group := changes[count:][:len(cursors)]
 		for index := 0; index < len(group) && (len(r.data) < maxBatchBytes || r.continuesPrunedLeaf(group[index])); index++ {
 			if ahead := index + prefetchDistance; ahead < len(group) {
 				group[ahead].prefetchValue()
 			}
-			if err := r.routeChange(group[index], &cursors[index]); err != nil {
+			if current := &cursors[index]; r.isDeferred(current) || r.needsLoad(root, current, changes[count:]) {
+				r.deferred = append(r.deferred, group[index])
+				r.deferredStub = current.reference.GetStub()
+			} else if err := r.routeChange(group[index], current); err != nil {
 				return 0, err
 			}
 			count++
@@ -125,19 +132,10 @@ func (r *router) hasRoom() bool {
 	return len(r.fragments) < maxBatchFragmentCount && len(r.batch) < maxBatchLength && len(r.data) < maxBatchBytes
 }
 
-// descendAndLoad is descend, after which no cursor needs a load. Only when it meets a leaf that is not cached does it search
-// the later changes for others, so a cached tree takes one descent.
-func (r *router) descendAndLoad(root node.Reference, changes []*Change, source node.Source) ([]cursor, error) {
-	cursors := r.descend(root, changes)
-	for index := range cursors {
-		if r.needsLoad(root, &cursors[index], changes[index:]) {
-			if err := r.loadLeaves(root, changes, source); err != nil {
-				return nil, err
-			}
-			return r.descend(root, changes), nil
-		}
-	}
-	return cursors, nil
+// isDeferred reports whether c has ended at the leaf of an earlier deferred change. Its pruned leaf must take no later one, or
+// the commit would have to load a stub that it has made.
+func (r *router) isDeferred(c *cursor) bool {
+	return r.deferredStub != nil && c.reference == r.deferredStub.GetReference()
 }
 
 // routeChange appends change, whose descent is c, to r.batch if it has an effect.

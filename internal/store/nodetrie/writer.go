@@ -28,6 +28,13 @@ type Change struct {
 	IsDeleted bool
 }
 
+// PrefetchedSource is a node.Source whose leaves another goroutine is loading, in key order.
+type PrefetchedSource interface {
+	node.Source
+	// WaitForKey returns when the loads for all keys up to key have ended.
+	WaitForKey(key []byte)
+}
+
 // Options configures a Writer.
 type Options struct {
 	// Limits is node.GetDefaultLimits if it is zero.
