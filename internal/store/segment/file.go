@@ -19,8 +19,6 @@ import (
 type file struct {
 	vfs.File
 	number uint32
-	// readUnit divides the address, offset and length of each read of records.
-	readUnit int64
 	// createdAt is Set.writtenBytes at the creation of the file, which is 0 for one that Open found.
 	createdAt int64
 	// hasUnlistedBytes means that the file is longer than Open found in the manifest. A crash may have left any records there.
@@ -55,9 +53,8 @@ type file struct {
 }
 
 func (s *Set) newFile(handle vfs.File, number uint32) *file {
-	readUnit, err := bypassCache(handle)
-	s.logFallback("direct I/O is unavailable, so the kernel caches the state beside the replica's own cache", err)
-	return &file{File: handle, number: number, readUnit: readUnit, createdAt: s.writtenBytes.Load(), referenceCount: 1, parityLock: semaphore.NewWeighted(1)}
+	s.logFallback("direct I/O is unavailable, so the kernel caches the state beside the replica's own cache", bypassCache(handle))
+	return &file{File: handle, number: number, createdAt: s.writtenBytes.Load(), referenceCount: 1, parityLock: semaphore.NewWeighted(1)}
 }
 
 func (s *Set) openFile(entry manifestEntry, allowsTruncated bool) (*file, error) {

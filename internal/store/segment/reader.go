@@ -107,7 +107,7 @@ func (r *Reader) planReads(s *Set, locations []Location) error {
 				continue
 			}
 		}
-		start, end := location.getOffset()&-source.readUnit, (location.getOffset()+int64(location.GetLength())+source.readUnit-1)&-source.readUnit
+		start, end := location.getOffset()&-alignment, alignUp(location.getOffset()+int64(location.GetLength()))
 		end = max(start, min(end, source.writtenBytes.Load()))
 		last := len(r.reads) - 1
 		if last < 0 || r.reads[last].file != source || start > r.reads[last].offset+int64(r.reads[last].length)+maxGapBytes || end > r.reads[last].offset+maxMergedBytes {
