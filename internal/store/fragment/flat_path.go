@@ -15,6 +15,8 @@ type Path struct {
 	entry      trie.Leaf
 	entryIndex int
 	digest     nodehash.Operand
+	// blockLength is the argument of reserveBlocks.
+	blockLength [1]int
 }
 
 // pathStep is a branch of a Path.
@@ -24,6 +26,8 @@ type pathStep struct {
 	digest  nodehash.Operand
 	// smallEntry is the sibling if that cannot be pruned. Otherwise its key is nil.
 	smallEntry trie.Leaf
+	// itemIndex is that of the sibling in the pruned leaf.
+	itemIndex int
 }
 
 // Find sets p to the path of key in t, and returns the index of the entry at its end. key may be empty. isValid is false if no
@@ -45,8 +49,9 @@ func (p *Path) Find(t *FlatTree, key []byte) (entryIndex int, isValid bool) {
 	return current.start, len(p.steps) > 0 && len(p.steps) < MaxItemCount
 }
 
-// ComputeDigest returns the digest of t, after Find. value is that of the path's entry.
-func (p *Path) ComputeDigest(t *FlatTree, kind trie.Kind, scheduler *nodehash.Scheduler, value trie.Value) trie.Digest {
+// ComputeDigest returns the digest of t, after Find. value is that of the path's entry. Build then takes the same builder.
+func (p *Path) ComputeDigest(t *FlatTree, builder *Builder, scheduler *nodehash.Scheduler, value trie.Value) trie.Digest {
+	kind := builder.Kind
 	key, _ := t.GetEntry(p.entryIndex)
 	p.entry = trie.Leaf{Key: key, Value: value}
 	p.digest = nodehash.Operand{Hash: scheduler.TakeScratch(), Aggregate: trie.GetLeafAggregate(kind, key)}
@@ -69,6 +74,9 @@ func (p *Path) ComputeDigest(t *FlatTree, kind trie.Kind, scheduler *nodehash.Sc
 		p.digest.Aggregate = trie.Aggregate{Count: left.Count + right.Count, Sum: left.Sum + right.Sum}
 		p.digest.Level = scheduler.AddInner(p.digest.Hash, t.Data[t.Entries[p.entryIndex].Offset:], step.bit, left, right)
 	}
+	p.listItems(&builder.items)
+	p.blockLength[0] = builder.items.countBytes()
+	reserveBlocks(builder.Allocator, p.blockLength[:])
 	scheduler.Flush(kind)
 	return p.getDigest()
 }
@@ -102,9 +110,8 @@ func (p *Path) getDigest() trie.Digest {
 	return trie.Digest{Hash: *p.digest.Hash, Aggregate: p.digest.Aggregate}
 }
 
-// Build returns the pruned leaf of p, in which that path is known. The scheduler of ComputeDigest must have taken no job since.
-func (p *Path) Build(builder *Builder) node.Reference {
-	list := &builder.items
+// listItems sets list to the items of the pruned leaf, whose hashes are still pending.
+func (p *Path) listItems(list *itemList) {
 	list.reset()
 	for index := range p.steps {
 		if step := &p.steps[index]; step.sibling.start < p.entryIndex {
@@ -119,6 +126,15 @@ func (p *Path) Build(builder *Builder) node.Reference {
 			list.addSibling(step)
 		}
 	}
+}
+
+// Build returns the pruned leaf of p, in which that path is known. The scheduler of ComputeDigest must have taken no job since.
+func (p *Path) Build(builder *Builder) node.Reference {
+	list := &builder.items
+	for index := range p.steps {
+		step := &p.steps[index]
+		nodehash.CopyHash(&list.items[step.itemIndex].hash, step.digest.Hash)
+	}
 	f, digest := list.write(builder.Allocator), p.getDigest()
 	f.SetDigest(&digest)
 	return f.GetReference()
@@ -131,9 +147,9 @@ func (p *Path) Release() {
 }
 
 func (l *itemList) addSibling(step *pathStep) {
-	if step.smallEntry.Key != nil {
+	if step.itemIndex = len(l.items); step.smallEntry.Key != nil {
 		l.add(listItem{key: step.smallEntry.Key, value: step.smallEntry.Value})
 	} else {
-		l.addPruned(trie.Digest{Hash: *step.digest.Hash, Aggregate: step.digest.Aggregate})
+		l.addPruned(trie.Digest{Aggregate: step.digest.Aggregate})
 	}
 }

@@ -23,7 +23,7 @@ type FlatEntry struct {
 
 // FlatTree is a leaf between its record and its fragments: sorted entries in one buffer, of which some groups have a known
 // hash. ComputeDigest hashes only what the fragments need and the groups lack, and Build then writes the same blocks as a
-// Builder would. Nothing is allocated before Build, because an Allocator cannot free the blocks of a wrong leaf.
+// Builder would. Blocks are only reserved before Build, because an Allocator cannot free those of a wrong leaf.
 // The zero value is ready for use. See journal/leaf-records.md.
 type FlatTree struct {
 	// Data has each entry's key and trie.Value. Entries is not empty.
@@ -39,6 +39,8 @@ type FlatTree struct {
 	stack     []stackedBranch
 	fragments []flatFragment
 	root      flatSpan
+	// blockLengths has the size of each block that Build will allocate, in order.
+	blockLengths []int
 	// builtCount is the number of fragments that Build has written.
 	builtCount int
 }
@@ -127,9 +129,18 @@ func (t *FlatTree) ComputeDigest(builder *Builder, scheduler *nodehash.Scheduler
 	t.hashes = slices.Grow(t.hashes[:0], 2*len(t.Entries))[:2*len(t.Entries)]
 	t.fragments = t.fragments[:0]
 	var root nodehash.Operand
+	t.blockLengths = t.blockLengths[:0]
 	t.scheduleHash(t.root, nil, &root)
+	reserveBlocks(builder.Allocator, t.blockLengths)
 	t.scheduler.Flush(builder.Kind)
 	return trie.Digest{Hash: *root.Hash, Aggregate: root.Aggregate}
+}
+
+// reserveBlocks lets allocator take the blocks of a leaf, and load them into the CPU cache while the leaf is hashed.
+func reserveBlocks(allocator node.Allocator, blockLengths []int) {
+	if reserving, canReserve := allocator.(node.ReservingAllocator); canReserve {
+		reserving.Reserve(blockLengths)
+	}
 }
 
 // scheduleHash sets result to the pending digest of s. owner is the fragment of its parent, or nil above the fragments.
@@ -158,7 +169,9 @@ func (t *FlatTree) scheduleHash(s flatSpan, owner *flatFragment, result *nodehas
 	left, right := t.getChildren(s)
 	t.scheduleHash(left, owner, &leftDigest)
 	t.scheduleHash(right, owner, &rightDigest)
-	if owner != nil && count > sparseGroupCount {
+	if owner == nil {
+		t.blockLengths = append(t.blockLengths, node.InnerBytes)
+	} else if count > sparseGroupCount {
 		owner.hashMasks[0] |= uint64(left.node&1)<<((left.node.getIndex()-owner.start)&63) | uint64(right.node&1)<<((right.node.getIndex()-owner.start)&63)
 	}
 	result.Sum = leftDigest.Sum + rightDigest.Sum
@@ -175,6 +188,11 @@ func (t *FlatTree) scheduleFragment(s flatSpan, result *nodehash.Operand) {
 		added.hashMasks[0] = (1<<(count-1) - 1) &^ (1 << (s.node.getIndex() - s.start))
 		added.hashMasks[1] = 1<<count - 1
 	}
+	t.blockLengths = append(t.blockLengths, added.getDataOffset()+t.countBytes(s))
+}
+
+func (f *flatFragment) getDataOffset() int {
+	return getHashesOffset(f.end-f.start) + trie.HashBytes*(bits.OnesCount64(f.hashMasks[0])+bits.OnesCount64(f.hashMasks[1]))
 }
 
 func (t *FlatTree) sumWeights(s flatSpan, kind trie.Kind) (sum int64) {
@@ -221,7 +239,7 @@ func (n flatNode) getPosition(start int, isSmall bool) Position {
 func (t *FlatTree) buildFragment(source *flatFragment) node.Reference {
 	start, count := source.start, source.end-source.start
 	data, hashOffset := t.Data[t.getOffset(start):t.getOffset(source.end)], getHashesOffset(count)
-	dataOffset := hashOffset + trie.HashBytes*(bits.OnesCount64(source.hashMasks[0])+bits.OnesCount64(source.hashMasks[1]))
+	dataOffset := source.getDataOffset()
 	f := (*Fragment)(t.builder.Allocator.Allocate(dataOffset + len(data)))
 	*f = Fragment{hashMasks: source.hashMasks, byteCount: uint32(dataOffset + len(data)), itemCount: uint8(count), root: source.node.getPosition(start, false)}
 	nodehash.CopyHash(&f.Hash, &t.hashes[source.node])

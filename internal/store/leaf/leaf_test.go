@@ -19,10 +19,25 @@ import (
 type countingAllocator struct {
 	node.HeapAllocator
 	blockCount int
+	// reserved is the argument of the last Reserve, and allocated has those of Allocate since.
+	reserved, allocated []int
+}
+
+func (a *countingAllocator) Reserve(byteCounts []int) {
+	a.reserved = slices.Clone(byteCounts)
+	a.allocated = nil
+}
+
+func (a *countingAllocator) requireExactReservation(t *testing.T) {
+	t.Helper()
+	if !slices.Equal(a.allocated, a.reserved) {
+		t.Fatalf("the blocks have %v bytes, expected the reserved %v", a.allocated, a.reserved)
+	}
 }
 
 func (a *countingAllocator) Allocate(byteCount int) unsafe.Pointer {
 	a.blockCount++
+	a.allocated = append(a.allocated, byteCount)
 	return a.HeapAllocator.Allocate(byteCount)
 }
 
@@ -99,6 +114,7 @@ func (f *fixture) decode(t *testing.T, stub *node.Stub, record []byte) error {
 		}
 		return err
 	}
+	f.allocator.requireExactReservation(t)
 	stub.Subtree.Store(subtree)
 	if !isSameSubtree(subtree, f.newBuilder().BuildSubtree(f.entries)) {
 		t.Fatal("the blocks of the leaf differ from those that a builder makes of the model")
@@ -124,6 +140,7 @@ func (f *fixture) decodePath(t *testing.T, stub *node.Stub, record, key []byte) 
 		}
 		return false, err
 	}
+	f.allocator.requireExactReservation(t)
 	checked := f.newStub(nil)
 	checked.SetLocation(1)
 	checked.Subtree.Store(f.newBuilder().BuildSubtree(f.entries))

@@ -46,7 +46,7 @@ func (d *Decoder) decodePath(stub *node.Stub, record, key []byte, builder *fragm
 	if err != nil {
 		return 0, err
 	}
-	if actual, expected := d.path.ComputeDigest(tree, builder.Kind, &d.scheduler, value), stub.GetDigest(); actual != expected {
+	if actual, expected := d.path.ComputeDigest(tree, builder, &d.scheduler, value), stub.GetDigest(); actual != expected {
 		return 0, fmt.Errorf("the path has hash %x and aggregate %v, expected %x and %v", actual.Hash, actual.Aggregate, expected.Hash, expected.Aggregate)
 	}
 	return d.path.Build(builder), nil

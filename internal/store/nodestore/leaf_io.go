@@ -19,7 +19,7 @@ type leafReader struct {
 	// decoder is held only from the end of a read, so each processor keeps using one whose buffers are in its cache.
 	decoder   *leaf.Decoder
 	builder   fragment.Builder
-	allocator slab.HeapCache
+	allocator slab.ReservingCache
 	locations []segment.Location
 }
 

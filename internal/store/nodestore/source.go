@@ -16,6 +16,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
 
 // readPurpose selects the queue of a disk read, and says how much memory its leaf may take.
@@ -254,6 +255,7 @@ func (s *source) loadBatch(loads []leafLoad) error {
 		return err
 	}
 	store.leafLoadCount.Add(int64(len(loads)))
+	prefetchStubs(loads)
 	builder := &reader.builder
 	builder.Kind = s.tree.kind
 	builder.Limit = store.limits.Fragment
@@ -289,6 +291,20 @@ func (s *source) loadBatch(loads []leafLoad) error {
 	}
 	store.cache.leaves.recordChanges(s.tree, listed, nil)
 	return err
+}
+
+// prefetchStubs starts to load what decoding reads of the stubs of loads, which have left the CPU cache during the disk read.
+func prefetchStubs(loads []leafLoad) {
+	for index := range loads {
+		slab.PrefetchRange(slab.GetAddress(loads[index].stub), 2*node.InnerBytes)
+	}
+	for index := range loads {
+		stub := loads[index].stub
+		stub.PrefetchDelta()
+		if pruned := stub.Pruned.Load(); pruned != 0 {
+			slab.PrefetchRange(slab.Address(pruned), int(estimatePathBytes(stub)))
+		}
+	}
 }
 
 // admitLoads sets isPrivate in each of loads, and reserves the cachedBytes of the others. A path is private only if all loads are.

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin/internal/store/diskread"
+	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
 
 const (
@@ -67,17 +69,32 @@ func (r *Reader) ReadOnce(s *Set, locations []Location) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	contents := r.contents[:len(locations)]
 	for index, location := range locations {
-		data := r.contents[index]
 		if readIndex := r.readIndexes[index]; readIndex >= 0 {
 			source := &r.reads[readIndex]
-			data = source.buffer[min(location.getOffset()-source.offset, int64(len(source.buffer))):]
+			data := source.buffer[min(location.getOffset()-source.offset, int64(len(source.buffer))):]
+			contents[index] = data[:min(len(data), location.GetLength())]
 		}
-		if r.contents[index], err = parseFrame(data); err != nil {
+	}
+	for index, location := range locations {
+		if index == 0 {
+			prefetchRecord(contents[0])
+		}
+		if index+1 < len(contents) {
+			prefetchRecord(contents[index+1])
+		}
+		if contents[index], err = parseFrame(contents[index]); err != nil {
 			return nil, fmt.Errorf("%v: %w", location, err)
 		}
 	}
-	return r.contents[:len(locations)], nil
+	return contents, nil
+}
+
+// prefetchRecord starts to load data, which the device has written, into the CPU cache. The checksum reads three short streams at
+// once, which the processor does not prefetch.
+func prefetchRecord(data []byte) {
+	slab.PrefetchRange(slab.GetAddress(unsafe.SliceData(data)), min(len(data), maxMergedBytes))
 }
 
 // Trim ends the use of the last result, and returns its buffer.

@@ -107,6 +107,11 @@ func (h *Heap) takeBlocks(destination []Address, lineCount int, mayBorrow bool) 
 	h.usedBytes.Add(int64(len(destination) * lineCount * lineBytes))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.takeBlocksLocked(destination, lineCount, mayBorrow)
+}
+
+// takeBlocksLocked is takeBlocks that leaves h.usedBytes to the caller.
+func (h *Heap) takeBlocksLocked(destination []Address, lineCount int, mayBorrow bool) {
 	if mayBorrow && lineCount > maxSmallLineCount {
 		destination = h.borrowBlocksLocked(destination, lineCount)
 	}
