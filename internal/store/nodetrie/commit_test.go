@@ -237,7 +237,7 @@ func TestCommitFollowsItsPrefetchInKeyOrder(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(f.loadCounts) > 0 || len(result.RemovedStubs) != 100 || source.maxLoadCount > 16 {
-		t.Errorf("the commit loaded %v leaves, changed %d and waited for %d at once, expected none, 100 and at most 16", f.loadCounts, len(result.RemovedStubs), source.maxLoadCount)
+	if len(f.loadCounts) > 0 || len(result.RemovedStubs) != 100 || source.maxLoadCount > 8 {
+		t.Errorf("the commit loaded %v leaves, changed %d and waited for %d at once, expected none, 100 and at most 8", f.loadCounts, len(result.RemovedStubs), source.maxLoadCount)
 	}
 }

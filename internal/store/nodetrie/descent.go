@@ -10,7 +10,7 @@ import (
 )
 
 // groupLength is the number of descents in lockstep.
-const groupLength = 64
+const groupLength = 32
 
 // cursor is the descent of one key. It ends at a fragment, at the stub of a leaf that is not cached, or at 0 in an empty tree.
 type cursor struct {
