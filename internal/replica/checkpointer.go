@@ -102,6 +102,7 @@ func (c *checkpointer) run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
+		r.faults.delayCheckpoint(ctx)
 		c.leases.removeExpired(time.Now())
 		err := c.saveNewest()
 		if errors.Is(err, store.ErrExpired) {
@@ -153,12 +154,6 @@ func (c *checkpointer) saveNewest() error {
 		return c.saveLocked(latest)
 	}
 	return nil
-}
-
-func (c *checkpointer) save(root *Root) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.saveLocked(root)
 }
 
 func (c *checkpointer) saveLocked(root *Root) error {

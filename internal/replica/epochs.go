@@ -44,8 +44,8 @@ func (p *pipeline) getNextSigners(change *consensus.Change) (*certificate.Signer
 
 // finishEpoch waits for the certificate of root, the last header of its epoch. No client can verify
 // a later header without it, and it exists only while the old voters can still sign. So execution
-// continues only once a checkpoint holds the transition: a voter that has signed a later header
-// could not sign this one again after a crash.
+// continues only once the roster's file holds the transition: a voter that has signed a later header
+// could not sign this one again after a crash. A replay from an earlier checkpoint takes it from there.
 func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *certificate.SignerSet) error {
 	p.certifier.Executed(root.Header, nextSigners, false) // The block of a change holds no nonces.
 	p.node.SetAwaitsCertificate(true)
@@ -58,7 +58,8 @@ func (p *pipeline) finishEpoch(ctx context.Context, root *Root, nextSigners *cer
 	defer fetches.Wait()
 	fetchContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	fetched, epoch := make(chan *certificate.Transition), root.Header.Epoch
+	fetched, epoch := make(chan *certificate.Transition, 1), root.Header.Epoch
+	fetched <- p.replica.findTransition(epoch)
 	for ticks := time.Tick(transitionPollInterval); ; {
 		var transition *certificate.Transition
 		select {
@@ -97,9 +98,7 @@ func (p *pipeline) storeTransition(ctx context.Context, root *Root, transition *
 	p.latest.Store(root)
 	p.publisher.addCertified(root)
 	p.replica.faults.delayTransition(ctx)
-	if err := p.checkpointer.save(root); err != nil {
-		return err
-	}
+	defer p.checkpointer.requestCheckpoint() // A restart then offers a state of the new epoch.
 	return p.updateRoster()
 }
 

@@ -23,6 +23,8 @@ func (*faultInjector) delayBlock(context.Context, int64) {}
 
 func (*faultInjector) delayTransition(context.Context) {}
 
+func (*faultInjector) delayCheckpoint(context.Context) {}
+
 func (*faultInjector) delayExecution(context.Context, *state.Block) {}
 
 func (*faultInjector) alterBlock(*state.Block) {}

@@ -61,6 +61,10 @@ func (f *faultInjector) delayTransition(ctx context.Context) {
 	sleep(ctx, f.faults.Load().TransitionDelay)
 }
 
+func (f *faultInjector) delayCheckpoint(ctx context.Context) {
+	sleep(ctx, f.faults.Load().CheckpointDelay)
+}
+
 func (f *faultInjector) delayExecution(ctx context.Context, block *state.Block) {
 	faults := f.faults.Load()
 	cost := time.Duration(len(block.Writes)) * faults.WriteCost

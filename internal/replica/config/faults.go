@@ -27,8 +27,10 @@ type Faults struct {
 	// ExecutionDelay postpones the execution of each block, so that the replica
 	// lags by this much.
 	ExecutionDelay time.Duration `json:"execution_delay"`
-	// TransitionDelay postpones the checkpoint that stores the end of an epoch, as many unsaved writes do.
+	// TransitionDelay postpones the write that stores the end of an epoch, as a slow disk does.
 	TransitionDelay time.Duration `json:"transition_delay"`
+	// CheckpointDelay postpones each checkpoint that runs beside execution.
+	CheckpointDelay time.Duration `json:"checkpoint_delay"`
 	// WriteCost is added to the execution time of each write in a block, so that the replica's
 	// capacity is low and does not depend on the machine.
 	WriteCost time.Duration `json:"write_cost"`
