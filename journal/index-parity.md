@@ -48,16 +48,7 @@ One replica with 5 million documents in 400 MiB took 2,000 writes/s for 20 s. Th
 
 Commits and reads run no new code.
 
-## Open
+## Later
 
-If every voter loses a leaf, or a partition with its parity, in a version that no peer retains, the cluster still needs a restore. One voter without such a loss suffices, because the others sync from it.
-`TestKnownIssueLeafVersionThatNoPeerRetainsIsNotRepaired` shows that for two stores.
-
-An independent test reached that case on real processes. Four voters that had started 6 s apart held 10,000 notes, and took 500 edits a second. All were killed, and each got 10 random bad sectors.
-None served again, in 2 of 2 runs, as with 39b53940. With a checkpoint after the last edit, 10 of 10 recovered. Loads that change less of the state between two checkpoints halted in 3 of 63 runs.
-The checkpoints were at heights 284, 117, 161 and 203, and each replay stopped at the first block that needed a damaged leaf. All four logs were intact.
-
-| Option, not yet tried | Expected cost |
-|---|---|
-| Checkpoint at heights that all voters share, and keep that one until the next | All voters write at the same time, and a second checkpoint takes space |
-| Parity for the segments of recently changed leaves | More bytes for each write, and a purge must remove those segments in place of zeroing records |
+Voters that each lost a leaf, in a version that no peer retained, still halted: in 2 of 2 runs with 500 edits a second on 10,000 notes, and in 3 of 63 with loads that change less of the state between two checkpoints.
+So [Reed-Solomon parity for every record](leaf-parity.md) has replaced the XOR columns.

@@ -13,7 +13,7 @@ the removed voter's. A forced removal whose new quorum is down shows the early e
 |---|---|
 | Publish the last root of an epoch only after its checkpoint | Proves one copy, which may be the removed voter's |
 | The removed voter asks each survivor whether it has stored the transition | A new request, 1,000 calls in a large cluster, and unproven answers |
-| **Wait for a certificate of a later block** | Chosen. A voter signs that only after its checkpoint, and every replica receives it anyway |
+| **Wait for a certificate of a later block** | Chosen. A voter signs that only after it has stored the transition, and every replica receives it anyway |
 
 Peers disconnected a removed member 10 to 20 s after they had executed its removal. That time now starts at the same certificate.
 

@@ -25,10 +25,9 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 
 | Area | Lead |
 |---|---|
-| Durability | `archive blocks` may not sync a directory again when it retries a put. `cluster init --skip-state` does not sync its links |
 | Backup | Two voters that answer during its checkpoint could fail a healthy backup. Its 16 s wait for a sync is never renewed |
 | Archive | An S3 prefix that contains `//` has not been checked |
-| Store | One bad sector in a parity header disables its stripe. `retryDeadline` stays expired while any damage is unrepaired, so a later transient read error gets no retry. A migration needed 1.75 times the state's size, where the manual says 1.5 |
+| Store | A migration needed 1.75 times the state's size, where the manual says 1.5 |
 | Full disk | Reads were refused for about 3 s when space returned, and once while it was full. The status says `catching-up` and hides the reason. A full log disk is not trimmed after a later checkpoint |
 | Replication | Voters that wait for a longer log give no `reason`. The loaded partition's simulation starts with `HasNewLog`; without it, seed 28 takes 3.06 s of the allowed 3 |
 | Flow control | An outage of 3 s gave 35 `overloaded` attempts, against none in 39b53940. Nobody has measured the forwarder's cost, an import through a follower, or a bare quorum in a real read overload |

@@ -10,4 +10,4 @@
 
 **Cost.** 2 to 5% more bytes written for the same number of checkpoints.
 
-**Tests.** `TestLostSectorOfTheIndexNeedsNoPeer`, `TestParityRestoresAnySectorOfARecord` and `TestParityRestoresARunOfOneSectorInEachColumn`.
+**Tests.** `TestLostSectorOfTheIndexNeedsNoPeer`, `TestParityRestoresAnySectorOfARecord` and `TestParityOfTheIndexRestoresARunOfAnEighth`.

@@ -11,6 +11,6 @@ All unreadable records of a store share one retry of 6.4 s, which ends with the 
 
 The restart now takes 8.3 s, and two running replicas with failing reads of 0.2 s never stopped serving (one run each).
 
-**Cost.** While a segment stays damaged, a later outage of the disk gets no retry, so a leaf that no peer has then fails at once. After damage, the rest of a step is read leaf by leaf.
+**Cost.** It caused [another bug](unrepaired-damage-ended-all-retries.md). After damage, the rest of a step is read leaf by leaf.
 
 **Tests.** `TestUnreadableLeavesShareOneRetry` and `TestWaitingRepairDelaysNoExpiryCheckpointOrClose`.

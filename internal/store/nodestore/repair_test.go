@@ -351,25 +351,38 @@ func TestScrubberKeepsItsRate(t *testing.T) {
 	})
 }
 
-// TestLeafVersionThatNoPeerRetainsIsRepaired has two stores at different checkpoints. Each loses another leaf, both of which
-// were rewritten between those.
-func TestLeafVersionThatNoPeerRetainsIsRepaired(t *testing.T) {
+// openDamagedVersions returns two stores at different checkpoints. Each has lost another leaf, both of which were rewritten between those.
+func openDamagedVersions(t *testing.T, damage func(*testing.T, *Store, []byte)) (stores []*Store, models []storetest.Model) {
 	models, keys := []storetest.Model{newNumberModel(100), newNumberModel(100)}, [][]byte{getNumberKey(1), getNumberKey(90)}
 	for _, key := range keys {
 		models[1][1][string(key)] = trie.NewValue([]byte("later"))
 	}
-	var stores []*Store
 	for index, model := range models {
 		stores = append(stores, loadStore(t, newSmallOptions(), model))
-		damageRecord(t, stores[index], keys[index])
+		damage(t, stores[index], keys[index])
 		requireNoError(t, stores[index].Close())
 	}
 	for index, store := range stores {
 		peerFS := stores[1-index].options.FS
-		reopened := openStore(t, withPeers(store.options, func(request []byte) ([]byte, error) { return ReadSubtreeAt(peerFS, "store", request) }))
-		requireNoError(t, openView(t, reopened).Verify(t.Context()))
-		newGenerator(1).checkSnapshot(t, reopened.Latest(), models[index])
-		scrubAndRepair(t, reopened)
+		stores[index] = openStore(t, withPeers(store.options, func(request []byte) ([]byte, error) { return ReadSubtreeAt(peerFS, "store", request) }))
+	}
+	return stores, models
+}
+
+func TestLeafVersionThatNoPeerRetainsIsRepaired(t *testing.T) {
+	stores, models := openDamagedVersions(t, func(t *testing.T, store *Store, key []byte) { damageRecord(t, store, key) })
+	for index, store := range stores {
+		requireNoError(t, openView(t, store).Verify(t.Context()))
+		newGenerator(1).checkSnapshot(t, store.Latest(), models[index])
+		scrubAndRepair(t, store)
+	}
+}
+
+// TestKnownIssueLeafVersionThatIsLostWithItsParityIsNotRepaired is the previous test with damage beyond the parity. Neither store can supply a whole state.
+func TestKnownIssueLeafVersionThatIsLostWithItsParityIsNotRepaired(t *testing.T) {
+	stores, _ := openDamagedVersions(t, damageLeaf)
+	for _, store := range stores {
+		requireErrorIs(t, openView(t, store).Verify(t.Context()), engine.ErrUnrepaired)
 	}
 }
 
