@@ -155,3 +155,28 @@ A non-voting replica serves only roots that voters have certified, so their chec
 
 Executing only the one block again needs a store that can go back to an older snapshot. The replica instead restarts from its
 checkpoint and keeps all checks on, so a faulty peer can cause that once.
+
+## Four rounds for all pin paths
+
+Without pins in the primary index, a changed post takes two dependent lookups, and a block about ten rounds: the liked posts and their pins, then for each of three paths a scan, the referrers and their pins, and last the
+sampled counts. Under overload a block has only 400 to 700 writes, and each round waits behind the disk's queue, so most rounds cost their latency for a few reads.
+
+The paths cannot simply run together. Their order decides which write pays for a shared document, and where an attempt stops that exceeds its allowances, and so the roots of a released log.
+
+| Option | Outcome |
+|---|---|
+| Run the paths of one depth together, under new rules | Not built: 7 rounds by my count, and two orders to maintain |
+| Start only the owners' scans and the counts early | Not built: 6 or 7 rounds |
+| **Predict the reads of all paths from the bodies, and keep their results (chosen)** | 4 rounds: primary entries; all scans and counts, with the pins of those; the referrers; their pins |
+
+The prediction uses the same merge of referrers as the execution. Its results are kept as known values, so no key is searched twice, and the metered steps run as before. It spends at most the group's remaining work, at the usual prices.
+It does not predict what a displaced quote changes along `quote.owner`, which then takes its own rounds. My first version scanned in the first round. It then had to assume that each liked post exists, and read the referrers of deleted ones.
+
+One replica on 3 shared vCPUs had `large-app.json` with 8 million documents in 588 MiB, on tmpfs behind a model of a disk: a queue that serves 20,000 reads/s, and 0.2 ms more. It was offered 8,500 writes/s and 100 feeds/s, and each figure covers 15 s after 15 s.
+
+| | Writes/s, alternating | Reads a write | CPU, µs a write |
+|---|---|--:|--:|
+| One path at a time | 4,809; 5,053; 4,438 | 2.73 to 2.78 | 365 to 392 |
+| **Four rounds** | 5,531 (the first version); 5,345; 5,372 | 2.76 to 2.81 | 382 to 396 |
+
+In 28 of 30 random histories with allowances that many writes exceed, each block had the root, the work and the deferrals that 39b53940 computes under its rules. The other two also differ between runs of that release, so they could not be compared.

@@ -20,15 +20,27 @@ type version struct {
 	parts []trie.Part
 }
 
+// knownValues are values of a document before the block that another read has returned, such as the scan of an index.
+// They only spare its lookups their search, so they change neither when it counts as loaded nor any work.
+type knownValues struct {
+	// primaryValue is nil for an absent document. pinnedValue is that in the PinIndex, or nil if it is unknown.
+	primaryValue, pinnedValue trie.Value
+	hasPrimaryValue           bool
+	// isPrefetched and arePinsPrefetched mean that a pinPrefetch has listed those lookups.
+	isPrefetched, arePinsPrefetched bool
+}
+
+func (k *knownValues) setPrimaryValue(value trie.Value) {
+	k.primaryValue, k.hasPrimaryValue = value, true
+}
+
 // document is a primary key that a block has read or changed, present or absent.
 type document struct {
 	collection *collection
 	key        []byte
 	// primaryValue is the document's value in the primary index before the block.
 	primaryValue trie.Value
-	// knownPrimaryValue and knownPinnedValue, unless nil, are its values in the primary index and in the PinIndex, from a
-	// scan of another index. Loading it then reads no leaf.
-	knownPrimaryValue, knownPinnedValue trie.Value
+	known        knownValues
 	// stored is the document before the block, and current is the document so far.
 	stored, current version
 	// changedParts is the set of parts that differ between the two versions.
@@ -148,7 +160,7 @@ func (e *execution) loadDirtyParts(c *collection) {
 	documents := c.dirty[c.partsLoadedCount:]
 	c.partsLoadedCount = len(c.dirty)
 	var absent, present []*document
-	needsPins := c.PinIndex != nil && c.PinIndex.Number != 0
+	needsPins := c.hasSecondaryPinIndex()
 	for _, d := range documents {
 		d.stored.parts, d.current.parts = e.partSlab.allocate(c.partCount), e.partSlab.allocate(c.partCount)
 		if d.primaryValue.AppendParts(d.stored.parts[:0]); d.stored.body == nil && len(c.Embedded) > 0 {

@@ -17,7 +17,9 @@ type embeddedChange struct {
 
 // updateEmbedded applies the net change of each document to the documents that embed it or count it.
 func (e *execution) updateEmbedded() {
-	e.listEmbeddedChanges()
+	if e.listEmbeddedChanges(); e.readsFromDisk {
+		e.prefetchPins()
+	}
 	if !e.loadRequired() {
 		return
 	}

@@ -137,24 +137,18 @@ func (e *execution) writeCopy(c *collection, key []byte, d *document, storedTier
 // that have more than a pin limit, with their parts loaded, and their tiers.
 func (e *execution) samplePinTiers(c *collection) (targets []*document, tiers map[*document]uint8) {
 	type sample struct {
-		pin           *pin
-		referrers     *referrers
-		referrerCount int
+		pin       *pin
+		referrers *referrers
 	}
-	var samples []*sample
+	var samples []sample
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCounts)
 	for _, p := range c.pinnedBy {
 		for _, r := range p.changed {
-			if e.rules < RulesVersion2 || p.Parent != nil || !slices.ContainsFunc(r.added, isSampled) {
-				continue
+			if e.isTargetSampled(p, r) {
+				samples = append(samples, sample{p, r})
+				e.startCount(&group, p, r)
 			}
-			next := &sample{pin: p, referrers: r}
-			samples = append(samples, next)
-			group.Go(func() (err error) {
-				next.referrerCount, err = e.snapshot.Tree(p.ReverseTree).CountKeys(trie.NewPrefixRange(r.targetKey))
-				return err
-			})
 		}
 	}
 	if e.recordError(group.Wait()); len(samples) == 0 || e.err != nil {
@@ -163,7 +157,7 @@ func (e *execution) samplePinTiers(c *collection) (targets []*document, tiers ma
 	tiers = map[*document]uint8{}
 	for _, next := range samples {
 		r := next.referrers
-		tier := GetPinTier(next.pin.Pin, uint64(max(next.referrerCount+len(r.added)-len(r.removed), 0)))
+		tier := GetPinTier(next.pin.Pin, uint64(max(r.storedCount+len(r.added)-len(r.removed), 0)))
 		if target := e.loadDocument(c, r.targetKey); tier != 0 && target.current.body != nil {
 			if !target.isDirty {
 				target.payer = r.payer
@@ -176,6 +170,21 @@ func (e *execution) samplePinTiers(c *collection) (targets []*document, tiers ma
 		return nil, nil
 	}
 	return targets, tiers
+}
+
+func (e *execution) isTargetSampled(p *pin, r *referrers) bool {
+	return e.rules >= RulesVersion2 && p.Parent == nil && slices.ContainsFunc(r.added, isSampled)
+}
+
+// startCount starts to set the storedCount of r in group, unless it is set.
+func (e *execution) startCount(group *errgroup.Group, p *pin, r *referrers) {
+	if tree := e.snapshot.Tree(p.ReverseTree); !r.isCounted {
+		r.isCounted = true
+		group.Go(func() (err error) {
+			r.storedCount, err = tree.CountKeys(trie.NewPrefixRange(r.targetKey))
+			return err
+		})
+	}
 }
 
 func isSampled(added referrer) bool {

@@ -55,7 +55,11 @@ func (e *execution) chargeNamedDocument(d *document) {
 
 // requireDocument is requestDocument for a document whose read is work. It is usable after loadRequired.
 func (e *execution) requireDocument(c *collection, key []byte) *document {
-	d := e.requestDocument(c, key)
+	return e.markRequired(e.requestDocument(c, key))
+}
+
+// markRequired is requireDocument for the requested document d, which it returns.
+func (e *execution) markRequired(d *document) *document {
 	if d.isDirty {
 		e.meter.addShare(d.payer, e.meter.payer)
 	} else {

@@ -73,7 +73,7 @@ func (e *execution) chargeEmbeddedChange(embedded *schema.Embedded, targetKey []
 func (e *execution) chargeReferrers(target *document, byteCount int, hasNewBody bool) {
 	for _, p := range target.collection.pinnedBy {
 		r := e.getReferrers(p, target.key)
-		if !r.isScanned {
+		if r.scannedWindow == nil {
 			e.scanReferrers(p, []*referrers{r})
 		}
 		for rank := range min(len(r.stored), p.Limit) {
