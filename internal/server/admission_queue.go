@@ -2,6 +2,7 @@ package server
 
 import (
 	"hash/maphash"
+	"math"
 	"math/bits"
 	"net/netip"
 	"time"
@@ -49,6 +50,8 @@ type admissionQueue struct {
 type taskClass struct {
 	// maxRunnableCount is the number of goroutines that wait for a processor at which the class starts no second task.
 	maxRunnableCount int
+	// maxActiveCount limits a class whose tasks keep a processor for long.
+	maxActiveCount int
 	// minTimeout is the least time for which a new request may wait.
 	minTimeout time.Duration
 	flows      [2 * flowCount]taskFlow
@@ -80,7 +83,7 @@ func getFlowIndex(client netip.Addr, bodyBytes int) int {
 }
 
 func (q *admissionQueue) addClass() *taskClass {
-	class := &taskClass{maxRunnableCount: maxRunnablePerProcessor * q.processorCount, minTimeout: minQueueTimeout}
+	class := &taskClass{maxRunnableCount: maxRunnablePerProcessor * q.processorCount, maxActiveCount: math.MaxInt, minTimeout: minQueueTimeout}
 	q.classes = append(q.classes, class)
 	return class
 }
@@ -114,7 +117,7 @@ func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int)
 				leastUsed = flow
 			}
 		}
-		mayStart := leastUsed != nil && (hasCapacity && runnableCount < class.maxRunnableCount || class.activeCount == 0)
+		mayStart := leastUsed != nil && (hasCapacity && runnableCount < class.maxRunnableCount && class.activeCount < class.maxActiveCount || class.activeCount == 0)
 		if mayStart && (nextClass == nil || class.usedTime < nextClass.usedTime) {
 			nextClass, nextFlow = class, leastUsed
 		}
@@ -139,6 +142,18 @@ func (q *admissionQueue) finish(t *task, duration time.Duration) {
 	class.activeCount--
 	class.usedTime = q.addUsedTime(class.usedTime, q.virtualTime, duration)
 	flow.usedTime = q.addUsedTime(flow.usedTime, class.virtualTime, duration)
+}
+
+// tryMove continues t, which has been active for duration, in class. It reports false if t would have to wait, or the queue is long.
+func (q *admissionQueue) tryMove(t *task, duration time.Duration, class *taskClass) bool {
+	if q.length > batchLength || t.class != class && (class.queuedFlows != 0 || class.activeCount >= class.maxActiveCount) {
+		return false
+	}
+	q.finish(t, duration)
+	t.class = class
+	q.activeCount++
+	class.activeCount++
+	return true
 }
 
 // addUsedTime returns usedTime after a task of duration. Tasks that wait for the disk together have used at most all

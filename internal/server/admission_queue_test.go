@@ -149,3 +149,27 @@ func TestFlowsSeparateAddressesAndSizes(t *testing.T) {
 		t.Errorf("small and large bodies of 10,000 addresses use %d flows, expected %d", len(used), 2*flowCount)
 	}
 }
+
+func TestMovedTaskTakesASlotOfALimitedClassOnlyIfNoneWaits(t *testing.T) {
+	queue := &admissionQueue{processorCount: 1}
+	feeds, largeReads := queue.addClass(), queue.addClass()
+	largeReads.maxActiveCount = 1
+	first, second, largeRead := &task{class: feeds}, &task{class: feeds}, &task{class: largeReads}
+	for _, feed := range []*task{first, second} {
+		queue.push(feed)
+		queue.pop(time.Time{}, true, 0)
+	}
+	if !queue.tryMove(first, 0, largeReads) || queue.tryMove(second, 0, largeReads) {
+		t.Fatal("expected that only the first task moves to a class with one slot")
+	}
+	queue.push(largeRead)
+	if next, _ := queue.pop(time.Time{}, true, 0); next != nil {
+		t.Fatal("a large read has started, expected it to wait for the moved task")
+	}
+	if queue.finish(first, 0); queue.tryMove(second, 0, largeReads) {
+		t.Error("the second task has moved, expected the waiting large read to precede it")
+	}
+	if next, _ := queue.pop(time.Time{}, true, 0); next != largeRead || queue.activeCount != 2 || feeds.activeCount != 1 {
+		t.Errorf("the next task is %v, with %d active ones and %d feeds, expected the large read, 2 and 1", next, queue.activeCount, feeds.activeCount)
+	}
+}

@@ -11,17 +11,19 @@ import (
 	"net/http"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/verify/schema"
 )
 
 // startServer is startReplica for a test that changes the server.
-func startServer(t *testing.T, settings config.Settings) (_ *server, address string) {
+func startServer(t *testing.T, settings config.Settings) (_ *server, address string, dataSchema *schema.Schema) {
 	started := make(chan *server, 1)
-	address, _ = startReplicaWith(t, settings, func(ctx context.Context, options Options) error {
+	address, dataSchema = startReplicaWith(t, settings, func(ctx context.Context, options Options) error {
 		replicaConfig, err := config.Load(options.Directory)
 		if err != nil {
 			return err
@@ -45,7 +47,7 @@ func startServer(t *testing.T, settings config.Settings) (_ *server, address str
 		started <- s
 		return s.run(ctx, clients, admins)
 	})
-	return <-started, address
+	return <-started, address, dataSchema
 }
 
 // addActiveTasks changes the count of the active tasks of each class.
@@ -60,7 +62,7 @@ func (l *eventLoop) addActiveTasks(count int) {
 
 func TestNoRequestBypassesTheAdmission(t *testing.T) {
 	settings, tlsConfig := newTLSSettings(t)
-	s, address := startServer(t, settings)
+	s, address, _ := startServer(t, settings)
 	encodePost := func(path string, body []byte) string {
 		return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", path, len(body), body)
 	}
@@ -95,7 +97,7 @@ func TestNoRequestBypassesTheAdmission(t *testing.T) {
 
 func TestClientThatStallsItsHandshakeHoldsNoAdmission(t *testing.T) {
 	settings, tlsConfig := newTLSSettings(t)
-	s, address := startServer(t, settings)
+	s, address, _ := startServer(t, settings)
 	for range 2 * s.loop.maxActiveCount {
 		// The client has the server's first flight when it verifies the certificate.
 		stalling, hasReply := tlsConfig.Clone(), make(chan struct{})
@@ -115,7 +117,7 @@ func TestClientThatStallsItsHandshakeHoldsNoAdmission(t *testing.T) {
 }
 
 func TestWriteOutlastsTheQueueTimeoutOfARead(t *testing.T) {
-	s, _ := startServer(t, config.Settings{})
+	s, _, _ := startServer(t, config.Settings{})
 	s.loop.mutex.Lock()
 	defer s.loop.mutex.Unlock()
 	for path, expected := range map[string]bool{api.QueryPath: true, api.WritePath: false, api.SubmitPath: false, api.ResultsPath: false} {
@@ -124,6 +126,22 @@ func TestWriteOutlastsTheQueueTimeoutOfARead(t *testing.T) {
 		queue.push(queued)
 		if _, hasTimedOut := queue.pop(queued.enqueueTime.Add(4*minQueueTimeout), true, 0); hasTimedOut != expected {
 			t.Errorf("a request to %s has timed out after %s: %v, expected %v", path, 4*minQueueTimeout, hasTimedOut, expected)
+		}
+	}
+}
+
+func TestClientThatStallsItsBodyHoldsNoAdmission(t *testing.T) {
+	s, address, _ := startServer(t, config.Settings{})
+	connect(t, address, nil).send(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: 900000\r\n\r\n%s", api.WritePath, make([]byte, 3*smallBodyBytes)))
+	isReleased := func() bool {
+		s.loop.mutex.Lock()
+		defer s.loop.mutex.Unlock()
+		return s.transfers.getUsedBytes() == 4*smallBodyBytes && s.loop.queue.length == 0 && s.routes[api.WritePath].class.activeCount == 0
+	}
+	// The request's own timeout would release it too, and also its memory.
+	for start := time.Now(); !isReleased(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > 2*readTimeout {
+			t.Fatal("the upload was active for as long as it had memory, expected a release while it waits for its client")
 		}
 	}
 }

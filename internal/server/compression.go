@@ -2,9 +2,7 @@ package server
 
 import (
 	"bytes"
-	"runtime"
 	"sync"
-	"sync/atomic"
 
 	"github.com/klauspost/compress/gzip"
 
@@ -30,19 +28,12 @@ var compressors = sync.Pool{New: func() any {
 	return &compressor{writer: writer}
 }}
 
-// activeCompressorCount is that of the process, like the processors that limit it.
-var activeCompressorCount atomic.Int64
-
 // compressResponse compresses the proof of a client that asks for it. That takes several times the CPU of the proof, so it
-// never waits, takes at most half of the processors, and is skipped while reads are queued. It thus costs no capacity.
+// runs in the class of large reads, and is skipped if it would have to wait or reads are queued. It thus costs no capacity.
 func (s *server) compressResponse(r *request) {
 	body := r.response.body
 	if len(body) < minCompressedBytes || len(body) > maxCompressedBytes || !r.uri.QueryArgs().Has(api.CompressParameter) ||
-		!r.header.HasAcceptEncoding("gzip") || s.loop.getQueueLength() > batchLength {
-		return
-	}
-	defer activeCompressorCount.Add(-1)
-	if activeCompressorCount.Add(1) > int64(max(1, runtime.GOMAXPROCS(0)/2)) {
+		!r.header.HasAcceptEncoding("gzip") || !r.task.tryMove(s.largeReadClass) {
 		return
 	}
 	r.connection.leaveLoop()

@@ -5,7 +5,6 @@ import (
 	"compress/gzip"
 	"io"
 	"net/http"
-	"runtime"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -13,13 +12,18 @@ import (
 
 func TestProofIsCompressedOnlyWhenAskedAndAffordable(t *testing.T) {
 	settings, tlsConfig := newTLSSettings(t)
-	address, dataSchema := startReplica(t, settings)
+	s, address, dataSchema := startServer(t, settings)
 	request := newFeedRequest(t, dataSchema).Append(nil)
 	http2Connection := connectHTTP2(t, address, tlsConfig, nil)
 	transport := &http.Transport{TLSClientConfig: tlsConfig.Clone()}
 	http1Connection, err := transport.NewClientConn(t.Context(), "https", address)
 	requireNoError(t, err)
 	defer http1Connection.Close()
+	addLargeReads := func(count int) {
+		s.loop.mutex.Lock()
+		defer s.loop.mutex.Unlock()
+		s.largeReadClass.activeCount += count
+	}
 	for protocol, c := range map[string]http2Client{"HTTP/1.1": {http1Connection, t}, "HTTP/2": http2Connection} {
 		var expected []byte
 		for _, test := range []struct {
@@ -32,12 +36,12 @@ func TestProofIsCompressedOnlyWhenAskedAndAffordable(t *testing.T) {
 			{"?compress", "br, gzip, zstd", 0, true},
 			{"?compress", "identity", 0, false},
 			{"?compress", "gzip;q=0", 0, false},
-			{"?compress", "gzip", max(1, runtime.GOMAXPROCS(0)/2), false},
+			{"?compress", "gzip", s.largeReadClass.maxActiveCount, false},
 			{"?compress", "gzip", 0, true},
 		} {
-			activeCompressorCount.Add(int64(test.busyCompressorCount))
+			addLargeReads(test.busyCompressorCount)
 			header, body := c.fetch(http.StatusOK, http.MethodPost, api.QueryPath+test.query, bytes.NewReader(request), "Accept-Encoding", test.acceptedEncodings)
-			activeCompressorCount.Add(-int64(test.busyCompressorCount))
+			addLargeReads(-test.busyCompressorCount)
 			if isCompressed := header.Get("Content-Encoding") == "gzip"; isCompressed != test.isCompressed || isCompressed && len(body) >= len(expected) {
 				t.Fatalf("%s, %+v: the response has the header %v and %d bytes, and the proof %d bytes", protocol, test, header, len(body), len(expected))
 			}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/clientaddress"
+	"github.com/proofjoin/proofjoin/internal/replica"
 )
 
 // errIdle means that no request has started. It is a temporary net.Error, after which crypto/tls can read on.
@@ -38,6 +39,10 @@ type connection struct {
 	idleDeadline atomic.Int64
 	// waitStart is the time, in Unix nanoseconds, since which the connection has waited for its client, or 0.
 	waitStart atomic.Int64
+	// queueStart is the time, in Unix nanoseconds, since which a new request or handshake has waited for its admission, or 0.
+	queueStart atomic.Int64
+	// uploadTask is set while the owner receives a body. A wait for the client releases it.
+	uploadTask replica.Admission
 	// hasResponded means that a response has been sent.
 	hasResponded atomic.Bool
 	// peer is the address of the other end, which may be a proxy, and client its prefix.
@@ -101,7 +106,9 @@ func (c *connection) isBetweenRequests() bool {
 
 // beginClientWait must precede a read or write that blocks. The caller ends it with endClientWait.
 func (c *connection) beginClientWait() {
-	c.leaveLoop()
+	if c.leaveLoop(); c.uploadTask != nil {
+		c.uploadTask.Release()
+	}
 	c.waitStart.Store(time.Now().UnixNano())
 	if c.http2Stream != nil {
 		c.http2Stream.setBusy(false)

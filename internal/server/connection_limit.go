@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"syscall"
@@ -13,9 +14,9 @@ const (
 	// Evicted connections whose requests are still ending may add 1/evictedShareDivisor to the limit.
 	evictedShareDivisor = 8
 	// While 1/overloadShareDivisor of the connections are queued reads, accepting the excess would take the processors
-	// from them. Only overloadAcceptCount connections beyond the limit are then accepted in each second.
+	// from them. Only overloadAcceptCount connections beyond the limit are then accepted in each second, for each processor.
 	overloadShareDivisor = 4
-	overloadAcceptCount  = 100
+	overloadAcceptCount  = 20
 )
 
 // connectionLimit shares a number of connections among clients. It limits no client while any is free, so
@@ -47,7 +48,7 @@ func (l *connectionLimit) isFull() bool {
 	defer s.mutex.Unlock()
 	isAtLimit := s.open.weight >= l.maxCount || s.open.socketCount >= l.maxSocketCount
 	isOverloaded := isAtLimit && queuedReadCount > len(s.connections)/overloadShareDivisor
-	return l.hasTooManyEvictions() || isOverloaded && l.excessCount >= overloadAcceptCount && time.Now().Before(l.excessEnd)
+	return l.hasTooManyEvictions() || isOverloaded && l.excessCount >= overloadAcceptCount*countProcessors() && time.Now().Before(l.excessEnd)
 }
 
 // hasTooManyEvictions needs the mutex of the connections.
@@ -94,16 +95,21 @@ func (l *connectionLimit) makeRoom(now time.Time, client netip.Prefix, maxSocket
 	return true
 }
 
-// selectVictim needs the mutex of the connections, and may return nil. It prefers the client with the most
-// connections, and then the connection that has waited longest for its client.
+// selectVictim needs the mutex of the connections, and may return nil. It prefers the request that has been queued longest, if only
+// the cost of its refusal keeps it there. Next is the client with the most connections, and then the connection that has waited longest for its client.
 func (l *connectionLimit) selectVictim(now time.Time, client netip.Prefix, needsSocket bool) (victim *connection) {
 	counts := l.connections.clientCounts
 	var sampledCount, maxCount int
 	var maxWait time.Duration
+	var overdue *connection
+	overdueStart := now.Add(-minQueueTimeout).UnixNano()
 	// The iteration of a map starts at a random element.
 	for c := range l.connections.connections {
 		if c.isEvicted || needsSocket && c.http2Stream != nil {
 			continue
+		}
+		if start := c.queueStart.Load(); start != 0 && start <= overdueStart {
+			overdue, overdueStart = c, start
 		}
 		count, wait := counts[c.client], time.Duration(0)
 		if start := c.waitStart.Load(); start != 0 {
@@ -119,5 +125,5 @@ func (l *connectionLimit) selectVictim(now time.Time, client netip.Prefix, needs
 			break
 		}
 	}
-	return victim
+	return cmp.Or(overdue, victim)
 }

@@ -76,7 +76,7 @@ func TestKernelRefusesOnlyInAReadOverloadOrWhileEvictionsAreUnfinished(t *testin
 		}
 	}
 	requireFull(2, false)
-	for range overloadAcceptCount {
+	for range overloadAcceptCount * countProcessors() {
 		limit.admit(now, parseClient(busy.address))
 	}
 	requireFull(2, true)
@@ -113,5 +113,19 @@ func TestHTTP2StreamsTakeNoSocket(t *testing.T) {
 	limit.connections.add(stream)
 	if !limit.admitStream(now, stream.client) || limit.admit(now, stream.client) || stream.isEvicted || connections[0].isEvicted {
 		t.Error("at the limit of sockets, expected that a stream is admitted, and that no connection replaces a stream")
+	}
+}
+
+func TestOverdueRequestIsReplacedBeforeAConnectionOfTheLargestClient(t *testing.T) {
+	const largest, flooding = "192.0.2.1", "192.0.2.2"
+	for queueTime, expectedIndex := range map[time.Duration]int{minQueueTimeout - 1: 0, minQueueTimeout: 3} {
+		now := time.Now()
+		limit, connections := newReachedLimit(t, now, []openConnection{{largest, time.Minute}, {largest, 0}, {largest, 0}, {flooding, 0}})
+		loop := &eventLoop{runningCount: 1} // No worker starts.
+		loop.enqueue(&task{class: loop.queue.addClass(), connection: connections[3], enqueueTime: now.Add(-queueTime)})
+		limit.admit(now, parseClient("192.0.2.3"))
+		if index := slices.IndexFunc(connections, func(c *connection) bool { return c.isEvicted }); index != expectedIndex {
+			t.Errorf("beside a request that has been queued for %s, connection %d is evicted, expected %d", queueTime, index, expectedIndex)
+		}
 	}
 }

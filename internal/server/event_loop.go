@@ -97,6 +97,7 @@ func (l *eventLoop) getQueueLength() int {
 
 // enqueue takes over t, and its request if it has one.
 func (l *eventLoop) enqueue(t *task) {
+	t.setQueueStart(t.enqueueTime.UnixNano())
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queue.push(t); l.runningCount == 0 {
@@ -176,6 +177,7 @@ func (w *worker) hasFinishedBatch(now time.Time, hasExecutionPriority bool) bool
 }
 
 func (w *worker) runTask(t *task, hasTimedOut bool) {
+	t.setQueueStart(0)
 	switch {
 	case t.request != nil:
 		t.request.connection.worker = w

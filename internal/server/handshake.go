@@ -10,13 +10,12 @@ import (
 // returns with task active. That covers every version, and a client that splits or repeats its hello.
 type handshakeConnection struct {
 	net.Conn
-	owner *connection
-	task  task
+	task task
 }
 
 // runHandshake must not run on the event loop. It fails if the handshake times out in the admission queue.
 func (s *server) runHandshake(c *connection) error {
-	admitted := &handshakeConnection{Conn: c.socket, owner: c, task: task{loop: s.loop, class: s.handshakeClass, flowIndex: getFlowIndex(c.peer, 0)}}
+	admitted := &handshakeConnection{Conn: c.socket, task: task{loop: s.loop, connection: c, class: s.handshakeClass, flowIndex: getFlowIndex(c.peer, 0)}}
 	defer admitted.task.Release()
 	c.records.Conn = admitted
 	err := errors.Join(c.socket.SetDeadline(time.Now().Add(readTimeout)), c.tlsConnection.Handshake())
@@ -34,7 +33,7 @@ func (h *handshakeConnection) Read(buffer []byte) (int, error) {
 	if err := h.task.Acquire(); err != nil {
 		return 0, err
 	}
-	if h.owner.ctx.Err() != nil { // The connection was evicted while it waited.
+	if h.task.connection.ctx.Err() != nil { // The connection was evicted while it waited.
 		return 0, net.ErrClosed
 	}
 	return count, nil

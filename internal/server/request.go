@@ -133,8 +133,15 @@ func (r *request) expectsContinue() bool {
 	return bytes.EqualFold(r.header.Peek("Expect"), []byte("100-continue"))
 }
 
-// readBody reserves a large body in transfers as it arrives. An error is an *api.Refusal.
-func (r *request) readBody(transfers *budget) (err error) {
+func (r *request) getMaxBodyBytes() int {
+	if length := r.header.ContentLength(); length != unknownLength {
+		return max(length, 0) // A request without a body has another negative length.
+	}
+	return api.MaxRequestBytes
+}
+
+// readBody reserves a large body in transfers as it arrives, and receives it under admission. An error is an *api.Refusal.
+func (r *request) readBody(transfers *budget, admission replica.Admission) (err error) {
 	length := r.header.ContentLength()
 	if length > api.MaxRequestBytes {
 		return api.Refusef(api.TooLarge, "the body has %d bytes, expected at most %d", length, api.MaxRequestBytes)
@@ -149,7 +156,7 @@ func (r *request) readBody(transfers *budget) (err error) {
 		if isChunked {
 			source = httputil.NewChunkedReader(r.reader)
 		}
-		if err = r.readUpload(transfers, source, api.MaxRequestBytes+1, false); err == nil {
+		if err = r.readUpload(transfers, admission, source, api.MaxRequestBytes+1, false); err == nil {
 			return api.Refusef(api.TooLarge, "the body has more than %d bytes", api.MaxRequestBytes)
 		} else if errors.Is(err, io.EOF) {
 			err = nil
@@ -161,7 +168,7 @@ func (r *request) readBody(transfers *budget) (err error) {
 			r.bodyReservation.shrink(cap(r.body), transferUsage)
 		}
 	case length > smallBodyBytes:
-		err = r.readUpload(transfers, r.reader, length, true)
+		err = r.readUpload(transfers, admission, r.reader, length, true)
 	case length > 0:
 		r.body, err = r.reader.Peek(length)
 		_, _ = r.reader.Discard(len(r.body)) // Buffered bytes cannot fail, and stay valid until the next read.
@@ -177,16 +184,22 @@ func (r *request) readBody(transfers *budget) (err error) {
 }
 
 // readUpload reads maxBytes of source into r.body, or returns the error of source or an *api.Refusal. Beyond
-// smallBodyBytes it reserves twice what has arrived, so a client gets memory only by sending bytes.
-func (r *request) readUpload(transfers *budget, source io.Reader, maxBytes int, isLengthKnown bool) error {
+// smallBodyBytes it reserves twice what has arrived, so a client gets memory only by sending bytes. It first waits for
+// admission, so the backlog of an overload is in that queue, which serves the newest first, and holds no memory.
+func (r *request) readUpload(transfers *budget, admission replica.Admission, source io.Reader, maxBytes int, isLengthKnown bool) error {
 	c := r.connection
 	c.leaveLoop()
+	c.uploadTask = admission
+	defer func() {
+		admission.Release()
+		c.uploadTask = nil
+	}()
 	body := &upload{arrival: r.arrival, maxBytes: maxBytes, isLengthKnown: isLengthKnown, evict: c.abort}
 	var queueTime time.Duration
 	for r.body = make([]byte, 0, smallBodyBytes); len(r.body) < maxBytes; {
-		if len(r.body) == cap(r.body) {
+		if len(r.body) >= smallBodyBytes {
 			start := time.Now()
-			if err := r.growBody(transfers, start.Add(maxQueueTimeout-queueTime), body); err != nil {
+			if err := r.admitChunk(transfers, admission, start.Add(maxQueueTimeout-queueTime), body); err != nil {
 				return err
 			}
 			queueTime += time.Since(start)
@@ -202,6 +215,17 @@ func (r *request) readUpload(transfers *budget, source io.Reader, maxBytes int, 
 		}
 	}
 	return nil
+}
+
+// admitChunk returns nil once r.body has room, and admission is held.
+func (r *request) admitChunk(transfers *budget, admission replica.Admission, deadline time.Time, body *upload) error {
+	if err := admission.Acquire(); err != nil || len(r.body) < cap(r.body) {
+		return err
+	}
+	if err := r.growBody(transfers, deadline, body); err != nil {
+		return err
+	}
+	return admission.Acquire()
 }
 
 // growBody moves r.body, which is full, to a larger reservation.

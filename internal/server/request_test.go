@@ -3,6 +3,7 @@ package server
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -66,7 +67,7 @@ func TestBodyReservesAtMostTwiceWhatHasArrived(t *testing.T) {
 	for header, input := range map[string][]byte{fmt.Sprint("Content-Length: ", len(body)): body, chunkedHeader: encodeChunks(body)} {
 		for _, sentBytes := range []int{0, 100, 20_000, 300_000} {
 			transfers := newBudget(4*api.MaxRequestBytes, 1)
-			err := newUploadRequest(t, c, header, bytes.NewReader(input[:sentBytes])).readBody(transfers)
+			err := newUploadRequest(t, c, header, bytes.NewReader(input[:sentBytes])).readBody(transfers, &stubAdmission{})
 			if usedBytes := transfers.getUsedBytes(); err == nil || usedBytes > 2*int64(sentBytes) {
 				t.Errorf("%s: %d bytes reserved %d with error %v, expected at most twice as many and an error", header, sentBytes, usedBytes, err)
 			}
@@ -86,7 +87,7 @@ func TestConcurrentUploadsBeyondTheBudgetAllArrive(t *testing.T) {
 				r := newUploadRequest(t, c, header, bytes.NewReader(input))
 				group.Go(func() {
 					defer r.releaseBody()
-					if err := r.readBody(transfers); err != nil || !bytes.Equal(r.body, body) {
+					if err := r.readBody(transfers, &stubAdmission{}); err != nil || !bytes.Equal(r.body, body) {
 						t.Errorf("%s: read %d bytes with error %v, expected the %d that were sent", header, len(r.body), err, length)
 					}
 				})
@@ -102,7 +103,7 @@ func TestUploadThatWaitsForMemoryCanBeReplacedAtTheConnectionLimit(t *testing.T)
 	const address = "192.0.2.1"
 	limit, connections := newReachedLimit(t, time.Now(), []openConnection{{address, 0}})
 	r, done := newUploadRequest(t, connections[0], "Content-Length: 900000", bytes.NewReader(make([]byte, 900_000))), make(chan error, 1)
-	go func() { done <- r.readBody(newBudget(0, 1)) }()
+	go func() { done <- r.readBody(newBudget(0, 1), &stubAdmission{}) }()
 	for !limit.admit(time.Now().Add(refusalDelay), parseClient(address)) {
 		select {
 		case err := <-done:
@@ -112,5 +113,24 @@ func TestUploadThatWaitsForMemoryCanBeReplacedAtTheConnectionLimit(t *testing.T)
 	}
 	if err := <-done; err == nil {
 		t.Error("the replaced upload succeeded, expected a refusal")
+	}
+}
+
+// stubAdmission returns err from each Acquire.
+type stubAdmission struct{ err error }
+
+func (a *stubAdmission) Acquire() error { return a.err }
+
+func (*stubAdmission) Release() {}
+
+func TestLargeBodyIsNeitherReceivedNorReservedBeforeItsAdmission(t *testing.T) {
+	c, _ := openTestConnection(t, startTestPoller(t))
+	body := make([]byte, 900_000)
+	for header, encoded := range map[string][]byte{fmt.Sprint("Content-Length: ", len(body)): body, chunkedHeader: encodeChunks(body)} {
+		transfers, input := newBudget(4*api.MaxRequestBytes, 1), bytes.NewReader(encoded)
+		err := newUploadRequest(t, c, header, input).readBody(transfers, &stubAdmission{err: errQueueTimeout})
+		if readBytes := len(encoded) - input.Len(); !errors.Is(err, errQueueTimeout) || readBytes > 2*smallBodyBytes || transfers.getUsedBytes() > 0 {
+			t.Errorf("%s: read %d bytes and reserved %d with error %v, expected at most %d, none and a timeout", header, readBytes, transfers.getUsedBytes(), err, 2*smallBodyBytes)
+		}
 	}
 }

@@ -84,7 +84,10 @@ func (s *server) dispatchRequest(r *request, err error) {
 		if r.header.IsPost() {
 			r.route = s.routes[string(r.uri.Path())]
 		}
-		err = r.readBody(s.transfers)
+		r.task = task{
+			loop: s.loop, class: s.getTaskClass(r), flowIndex: getFlowIndex(r.client.Address, r.getMaxBodyBytes()), connection: c, outcome: r.task.outcome,
+		}
+		err = r.readBody(s.transfers, &r.task)
 	}
 	if err == nil && r.route != nil {
 		err = s.checkDeclinable(r)
@@ -93,11 +96,10 @@ func (s *server) dispatchRequest(r *request, err error) {
 		s.finishRequest(r, err)
 		return
 	}
-	r.task = task{
-		loop: s.loop, class: s.getTaskClass(r), flowIndex: getFlowIndex(r.client.Address, len(r.body)),
-		request: r, outcome: r.task.outcome, enqueueTime: time.Now(),
+	if r.header.ContentLength() == unknownLength {
+		r.task.flowIndex = getFlowIndex(r.client.Address, len(r.body))
 	}
-	c.worker = nil
+	r.task.request, r.task.enqueueTime, c.worker = r, time.Now(), nil
 	s.loop.enqueue(&r.task)
 }
 

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -74,15 +73,18 @@ type route struct {
 }
 
 func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics, polled *poller) *server {
+	maxLargeReadCount := max(1, countProcessors()/2)
 	s := &server{
 		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, startTime: time.Now().UTC(),
 		connections: newConnectionSet(), trustedProxies: settings.GetTrustedProxies(),
-		// Large reads get at most half of the processors.
-		transfers: newBudget(settings.GetTransferBytes(), max(1, runtime.GOMAXPROCS(0)/2)), unsentResponses: newBudget(settings.GetSmallReadBytes(), 0),
+		transfers: newBudget(settings.GetTransferBytes(), maxLargeReadCount), unsentResponses: newBudget(settings.GetSmallReadBytes(), 0),
 	}
 	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
 	queue := &s.loop.queue
 	s.handshakeClass, s.largeReadClass, s.statusClass, s.otherClass = queue.addClass(), queue.addClass(), queue.addClass(), queue.addClass()
+	s.largeReadClass.maxActiveCount = maxLargeReadCount
+	signatureClass := queue.addClass()
+	served.SetSignatureAdmission(func() replica.Admission { return &task{loop: s.loop, class: signatureClass, isContinuation: true} })
 	for path, handle := range map[string]func(*request) error{
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.SubmitPath: s.handleSubmit, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
 		api.EndpointsPath: s.handleEndpoints, api.ChangesPath: s.handleChanges, api.WaitPath: s.handleWait, api.PositionsPath: s.handlePositions, api.HeadersPath: s.handleHeaders,

@@ -8,7 +8,7 @@ import (
 
 var errQueueTimeout = &api.Refusal{Code: api.Overloaded, Message: "the request timed out in the queue"}
 
-// task is the admission of one request or handshake. It implements replica.Admission.
+// task is the admission of one request, handshake or batch of signature checks. It implements replica.Admission.
 //
 // Invariant: its owner computes, or reads the state, only while the task is active. It releases the task before it waits for a
 // client, a root, a block or memory, so that no client decides how long a task is active.
@@ -16,6 +16,8 @@ type task struct {
 	loop      *eventLoop
 	class     *taskClass
 	flowIndex int
+	// connection is nil for a task that serves many clients.
+	connection *connection
 	// request, unless nil, has no goroutine yet, and starts on the worker that admits it. Otherwise the owner waits for outcome.
 	request *request
 	outcome chan error
@@ -47,6 +49,25 @@ func (t *task) Acquire() error {
 
 // start is for the owner of a task that the loop has admitted.
 func (t *task) start() { t.startTime, t.isContinuation = time.Now(), true }
+
+// tryMove continues an active task in class, and reports false if that would need a wait.
+func (t *task) tryMove(class *taskClass) bool {
+	now := time.Now()
+	t.loop.mutex.Lock()
+	defer t.loop.mutex.Unlock()
+	isMoved := t.loop.queue.tryMove(t, now.Sub(t.startTime), class)
+	if isMoved {
+		t.startTime = now
+	}
+	return isMoved
+}
+
+// setQueueStart sets that field of the connection for a new request. The eviction of any other would waste work.
+func (t *task) setQueueStart(unixNanoseconds int64) {
+	if t.connection != nil && !t.isContinuation {
+		t.connection.queueStart.Store(unixNanoseconds)
+	}
+}
 
 // Release implements replica.Admission.
 func (t *task) Release() {
