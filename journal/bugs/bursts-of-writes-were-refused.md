@@ -9,4 +9,4 @@
 
 **Cost.** In a flood of its own flow, a write request is refused after 3 s, not 0.5 s, and holds its connection that long. On a link that takes over 1 s for one write, a flood's refusals also take 3 s.
 
-**Tests.** `TestPauseOfTheLeaderRefusesNoWriteOfAnOpenRequest`. `TestOrdinaryLoadNeverWaitsForTheWindow` sends 20,000 writes/s through one forwarder.
+**Tests.** `TestWriteOutlastsTheQueueTimeoutOfARead` and `TestPauseOfTheLeaderRefusesNoWriteOfAnOpenRequest`. `TestOrdinaryLoadNeverWaitsForTheWindow` sends 20,000 writes/s through one forwarder.
