@@ -100,3 +100,14 @@ func TestKnownIssueWriteOverloadStopsTheReadsOfASlowerVoter(t *testing.T) {
 		requireNoError(t, f.readWithNewClient(t.Context(), proofjoin.Options{}))
 	}
 }
+
+// The leader has not waited for this voter, which must execute its whole backlog before it can sign.
+func TestKnownIssueQuorumWaitsForTheBacklogOfASlowerVoter(t *testing.T) {
+	const slower, maxGap = 3, 3 * time.Second
+	f := startWriteOverload(t, 5*overloadWriteCost)
+	f.waitForStatus(slower, "lags", func(status api.Status) bool { return status.RootAgeSeconds > 2.5 })
+	f.Replicas[0].Kill()
+	f.waitForStatus(1, "has had no certificate for over 3 s", func(status api.Status) bool {
+		return status.RootAgeSeconds > (maxGap + time.Second).Seconds()
+	})
+}
