@@ -29,3 +29,21 @@ A cell has the write rate relative to an average voter's, and the share of the t
   and a new client's nonce exchange through it timed out. So a small cluster keeps its 0.5 s, and its quarter for catching up.
 
 The cost: after the failure of many voters in a write overload, the first certificate can come about 1 s later than before.
+
+## The window leaves no capacity unused
+
+One overloaded voter has both stages about 85% busy, and 1.5 of 8 cores idle. Its reported cost varies by a factor of two from block to block, so I suspected the window.
+An otherwise idle guest had the [baseline](baseline.md) with 40,000 writes/s offered and 2,500 feeds/s, and changed the variant every 4 s. A figure is the mean of 7 or 8 turns, with a standard error of about 4%.
+
+| Variant | Writes/s | Execution; commit busy, % | Seconds from a proposal until it is served |
+|---|--:|--:|--:|
+| **Unchanged** | 22,951 | 82; 86 | 0.67 |
+| A window of 1.6 s and 8 blocks | 23,133 | 82; 86 | 1.12 |
+| A cost that averages the last and the running block with the earlier ones | 23,788 | 86; 89 | 0.74 |
+| Execution two blocks ahead | 22,710 | 97; 92 | 0.59 |
+| [Dry runs](certified-blocks.md#overlapping-the-reads-of-several-blocks) of all waiting blocks | 24,092 | 65; 88 | 0.52 |
+
+None gains beyond the noise, and a replay, which has no window, keeps its stages no busier. They idle because they pass each block on without a buffer. With a buffer they are busier, and wait longer for the same disk and cache. Empty blocks take no slot.
+
+The averaged cost would help a bare quorum with random waits: 0.48 of the capacity in place of 0.27, for 31 of 31 in `closedLoop`. But it fails 15 scenarios of `TestWindowScenarios`, nearly all of them slowdowns. Ignoring the first 100 ms
+of the last and the running block gives 0.40, and fails three. Five blocks in the window give 0.19.
