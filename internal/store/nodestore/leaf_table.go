@@ -1,8 +1,6 @@
 package nodestore
 
 import (
-	"sync"
-
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
@@ -21,7 +19,7 @@ type treeKey struct {
 // A stub leaves the table before it is retired. So one that is read from it stays valid for as long as a pin that was taken earlier.
 type leafTable struct {
 	// mutex guards all fields, the CacheSlot and the Pruned link of each stub, and the setting of its removedFlag.
-	mutex sync.Mutex
+	mutex slab.SpinMutex
 	// slots has no pointer for the garbage collector to follow. A stub's CacheSlot is its index plus 1.
 	slots []leafSlot
 	// freeIndexes is a stack, so a new leaf usually takes the slot that the hand has just passed.
@@ -57,6 +55,11 @@ func isCached(stub *node.Stub) bool { return stub.Subtree.Load() != 0 || stub.Pr
 func (t *leafTable) recordChanges(tree treeKey, added, removed []*node.Stub) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	for _, stub := range removed {
+		if stub.CacheSlot != 0 {
+			slab.PrefetchRange(slab.GetAddress(&t.slots[stub.CacheSlot-1]), 1) // Each atomic operation would wait for the previous miss.
+		}
+	}
 	for _, stub := range removed {
 		stub.Usage.Or(removedFlag)
 		t.dropLocked(stub)

@@ -2,7 +2,6 @@ package slab
 
 import (
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 )
@@ -46,7 +45,7 @@ type Heap struct {
 	totalBytes, usedBytes atomic.Int64
 
 	// mutex guards the fields below.
-	mutex       sync.Mutex
+	mutex       SpinMutex
 	arenas      [2]arena
 	loan        loan
 	largeBlocks map[Address][]byte
@@ -150,7 +149,7 @@ func (h *Heap) addTotalLocked(byteCount int) {
 // Free takes back blocks that no goroutine can reach, and returns their size.
 func (h *Heap) Free(extents []Extent) (byteCount int64) {
 	// Short turns with the mutex let a concurrent commit allocate.
-	const turnLength = 1024
+	const turnLength = 256
 	for ; len(extents) > 0; extents = extents[min(len(extents), turnLength):] {
 		byteCount += h.freeExtents(extents[:min(len(extents), turnLength)])
 	}
