@@ -57,3 +57,38 @@ The flood is 72 stalled uploads of 4 MiB and 4,500 connections with stalled bodi
 | **Transfers wait for the recall** | 1,254 | 2 s | 7.0 |
 
 The recall took 3 s on those processors. In the first version commits waited for the evictor, whose memory only a commit frees. They now ignore the excess that a recall causes.
+
+**A replica without writes** returned the loan 1.2 s after the same flood began, with a peak of 1,181 MiB. Its window would keep the last copied blocks for a minute, and with them nearly every chunk (on paper),
+so each snapshot counts the chunks that are overdue as superseded.
+
+### Other workloads
+
+The replay of 60,000 writes, with 4 million documents and a cache of 160 MiB. *After* has an offer of 23 MiB, and [the new charge](pruned-fragments.md#the-memory-that-a-whole-leaf-pays-for) of whole leaves.
+
+| Reads a write | Before | After |
+|---|--:|--:|
+| `many-profile-edits` | 6.04 | 5.05 |
+| `many-quotes` | 4.06 | 3.52 |
+| `old-deletions` | 5.13 | 4.61 |
+| `old-likes` | 5.20 | 5.12 |
+
+## The mutexes of the heap and of the leaf table
+
+A `sync.Mutex` spins only while a processor is idle. In a trace of the baseline, goroutines parked 2,300 times a second on the heap's mutex, and then waited in the run queue: that was a fifth of the feeds' time there, and two fifths of the commit's.
+Both mutexes now spin for about 10 µs first. In the small replica, 13,100 of 81,300 collisions parked, against all of 60,700. Spinning took 0.6% of the CPU time. Its latencies vary too much to show the gain.
+
+## Tried and dropped
+
+| Option | Result | Why it was dropped |
+|---|---|---|
+| Merging the deltas that are longer than the one of the mean byte, with a budget of an eighth in place of a third | 3.14 reads against 3.35, and 4.5 KB written against 3.2, after 600,000 writes | The cleaner then reads 0.44 leaves a write in place of 0.19, and the CPU time did not fall. With the usual budget the rule changes nothing, because that is never reached |
+| Leaves twice as large, for the trees of likes; of posts | 2.19; 2.14 reads against 2.25, and 2.7; 3.4 KB written against 2.2 | Each read is longer, and the replay took about a tenth more CPU time |
+| A 32nd of the cache for free blocks, in place of a sixteenth | 2.85 reads against 2.98. The small replica had 25 MiB more leaves, of which 5 exceeded the limit | It joined free blocks four times a second in place of twice, each time for 5 ms under the heap's mutex |
+| Stubs in units of 16 B (on paper) | 42 MiB, or 3% of the reads | Half of the headers would span two cache lines. No layout that I found fits in 96 B |
+| Freeing the fragments that commits replace during a checkpoint (on paper) | At most half of what a checkpoint holds, which was under 30 MiB for a small part of the time | |
+
+## The evictor
+
+**It is not cheaper.** It takes 5 to 7% of the CPU time. A write causes 15 visits, 6 walks over a whole leaf and 1.1 prunings, which touch about 80 blocks. A prefetch of a block in another page takes about 50 ns on these guests, however many are pending.
+The prunings are a third of its time. Each walk that could go saves about 0.5% of the replica's (calculated), and fewer visits [saved nothing](pruned-fragments.md#the-memory-that-a-whole-leaf-pays-for).
+A large gain needs each leaf in one block, or its marks in the stub.

@@ -246,7 +246,8 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 	next := newSnapshot(s, states)
 	retiredBytes := s.recycler.supersede(base)
 	next.version = base.version + 1
-	next.supersededBytes = base.supersededBytes + retiredBytes
+	// A few blocks of an old snapshot can keep a whole recalled loan.
+	next.supersededBytes = base.supersededBytes + retiredBytes + s.cache.memory.GetOverdueBytes()
 	s.latest.Store(next)
 	s.raiseLeafLimit()
 	s.cleaner.wakeIfDue()

@@ -22,6 +22,9 @@ func (s *Store) SetLoanLimit(offeredBytes int64) (borrowedBytes int64) {
 	return borrowedBytes
 }
 
+// shouldBorrow reports whether the cache is full. A state that fits leaves the idle memory to the garbage collector.
+func (c *cache) shouldBorrow() bool { return c.getExcessBytes() > -c.limitBytes/32 }
+
 // runRelocator moves the fragments of the latest trees out of the memory that SetLoanLimit has recalled. Evictions would not empty
 // that: they cannot take a leaf that every commit changes, and one block keeps a whole chunk.
 func (s *Store) runRelocator(ctx context.Context) {

@@ -57,7 +57,14 @@ func TestRecallReturnsTheLoanOfLeavesInUse(t *testing.T) {
 	commitUntil("more leaves than the cache alone holds", func() bool {
 		return store.SetLoanLimit(offeredBytes) >= offeredBytes/2 && round > entryCount/hotStride && store.GetStatistics().ResidentBytes > cacheBytes
 	})
+	// The window of a replica keeps old snapshots for a minute while they seem to retain little.
 	store.SetLoanLimit(0)
+	before := store.Latest()
+	after, err := store.NewBatch().Commit()
+	requireNoError(t, err)
+	if byteCount := after.GetSupersededBytes() - before.GetSupersededBytes(); byteCount < store.SetLoanLimit(0) {
+		t.Errorf("the snapshot before an empty commit retains %d bytes, expected the %d of the loan", byteCount, store.SetLoanLimit(0))
+	}
 	commitUntil("no loan", func() bool { return store.cache.memory.GetBorrowedBytes() == 0 })
 	commitUntil("the leaves within the cache", func() bool { return store.GetStatistics().ResidentBytes <= cacheBytes })
 	checkEntries(0, entryCount, 7)

@@ -275,7 +275,7 @@ func (s *source) loadBatch(loads []leafLoad) error {
 		return err
 	}
 	reader.allocator.Heap = store.cache.memory
-	reader.allocator.MayBorrow = store.cache.isNearTarget()
+	reader.allocator.MayBorrow = store.cache.shouldBorrow()
 	builder.Allocator = &reader.allocator
 	defer reader.allocator.ReturnSpareBlocks()
 	listed := make([]*node.Stub, 0, segment.MaxBatchLength)

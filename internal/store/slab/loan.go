@@ -56,6 +56,11 @@ func (h *Heap) GetBorrowedBytes() int64 { return h.loan.usedBytes.Load() }
 // GetRecalledBytes returns the size of the blocks for which IsRecalled is true.
 func (h *Heap) GetRecalledBytes() int64 { return h.loan.recalledBytes.Load() }
 
+// GetOverdueBytes returns the size of the chunks that the recalled blocks keep.
+func (h *Heap) GetOverdueBytes() int64 {
+	return max(h.loan.heldBytes.Load()-h.loan.openBytes.Load(), 0)
+}
+
 // IsRecalled reports whether the allocated block keeps h from returning memory that it has borrowed. The caller has seen a positive
 // result of GetRecalledBytes.
 func (h *Heap) IsRecalled(block Address) bool {
