@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-const (
-	// priorityDuration covers a block of a moderate write rate, and is under half of the default block interval.
-	priorityDuration = 40 * time.Millisecond
-	// Above maxExcessLag, execution keeps its priority. A write overload alone causes no excess lag, so it does not slow the reads.
-	maxExcessLag = 500 * time.Millisecond
-)
+// priorityDuration covers a block of a moderate write rate, and is under half of the default block interval.
+const priorityDuration = 40 * time.Millisecond
 
 // executionPriority says when the work of clients has to leave execution the processors at once. See journal/admission.md.
 //
@@ -50,5 +46,5 @@ func (p *executionPriority) isActive(now time.Time) bool {
 // HasExecutionPriority reports whether the work of clients should start only on idle processors.
 func (r *Replica) HasExecutionPriority(now time.Time) bool {
 	p := r.pipeline.Load()
-	return p != nil && (p.priority.isActive(now) || r.GetExcessLag() > maxExcessLag)
+	return p != nil && p.priority.isActive(now)
 }

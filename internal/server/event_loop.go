@@ -22,6 +22,9 @@ const (
 	// Above busyLag, the replica declines the requests that allow it. A slow voter that the quorum needs reaches
 	// it before the leader's window, which keeps that voter's lag near 550 ms, has to slow the writes.
 	busyLag = 400 * time.Millisecond
+	// Above maxExcessLag, execution keeps its priority, and each further halvingLag halves the number of active tasks, whose
+	// reads precede its own at the disk. A write overload alone causes no excess lag, so it does not slow the reads.
+	maxExcessLag, halvingLag = 500 * time.Millisecond, 100 * time.Millisecond
 )
 
 // eventLoop receives requests, and admits all work that clients cause. It executes reads itself, on as few goroutines as the load
@@ -55,6 +58,7 @@ type loopHandler interface {
 	// answerRequest takes over a queued request. Unless that has timed out, it starts and releases its task.
 	answerRequest(r *request, hasTimedOut bool)
 	hasExecutionPriority(now time.Time) bool
+	getExcessLag() time.Duration
 }
 
 // worker is the state of a goroutine that runs the loop.
@@ -141,12 +145,13 @@ func (w *worker) run() {
 			continue
 		}
 		now := time.Now()
-		hasPriority := l.handler.hasExecutionPriority(now)
+		excessLag := l.handler.getExcessLag()
+		hasPriority := excessLag > maxExcessLag || l.handler.hasExecutionPriority(now)
 		if w.hasFinishedBatch(now, hasPriority) {
 			w.yield()
 			continue
 		}
-		t, action := l.takeTask(now, hasPriority)
+		t, action := l.takeTask(now, hasPriority, excessLag)
 		switch action {
 		case startAction, refuseAction:
 			w.taskCount++
@@ -196,16 +201,17 @@ const (
 )
 
 // takeTask returns a task with startAction and refuseAction.
-func (l *eventLoop) takeTask(now time.Time, hasExecutionPriority bool) (*task, workerAction) {
+func (l *eventLoop) takeTask(now time.Time, hasExecutionPriority bool, excessLag time.Duration) (*task, workerAction) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if q := &l.queue; q.length > 0 {
+		activeLimit := max(2, l.maxActiveCount>>max(0, (excessLag-maxExcessLag)/halvingLag))
 		runnableCount := 0
 		if q.activeCount >= q.processorCount { // Tasks that have left their workers are not bounded by the batches.
 			runnableCount = l.countRunnable()
 		}
-		t, hasTimedOut := q.pop(now, q.activeCount < l.maxActiveCount && (!hasExecutionPriority || runnableCount == 0), runnableCount)
-		if t != nil && q.length > l.runningCount*batchLength/2 && l.runningCount < min(q.processorCount, l.maxActiveCount) {
+		t, hasTimedOut := q.pop(now, q.activeCount < activeLimit && (!hasExecutionPriority || runnableCount == 0), runnableCount)
+		if t != nil && q.length > l.runningCount*batchLength/2 && l.runningCount < min(q.processorCount, activeLimit) {
 			l.startWorkerLocked()
 		}
 		switch {
@@ -214,7 +220,7 @@ func (l *eventLoop) takeTask(now time.Time, hasExecutionPriority bool) (*task, w
 		case t != nil:
 			return t, startAction
 		// No task reports that the goroutines have run, so one worker has to look again. Several would count each other.
-		case runnableCount > 0 && q.activeCount < l.maxActiveCount && l.runningCount == 1:
+		case runnableCount > 0 && q.activeCount < activeLimit && l.runningCount == 1:
 			return nil, yieldAction
 		}
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -8,6 +9,7 @@ import (
 // diskHandler makes each read wait, as for the disk, until the test sends to diskResults.
 type diskHandler struct {
 	loop        *eventLoop
+	lag         atomic.Int64
 	diskResults chan struct{}
 	// outcomes receives true when a read starts to execute, and false when one has timed out.
 	outcomes chan bool
@@ -16,6 +18,8 @@ type diskHandler struct {
 func (h *diskHandler) serveConnection(*connection) {}
 
 func (h *diskHandler) hasExecutionPriority(time.Time) bool { return false }
+
+func (h *diskHandler) getExcessLag() time.Duration { return time.Duration(h.lag.Load()) }
 
 func (h *diskHandler) answerRequest(r *request, hasTimedOut bool) {
 	if h.outcomes <- !hasTimedOut; !hasTimedOut {
@@ -51,7 +55,7 @@ func TestNoFurtherTaskStartsWhileGoroutinesWaitForProcessors(t *testing.T) {
 		// Each processor may have an active task in any case.
 		for index, expected := range []workerAction{startAction, startAction, test.expected} {
 			l.queue.push(&task{class: class})
-			if _, action := l.takeTask(time.Time{}, test.hasExecutionPriority); action != expected {
+			if _, action := l.takeTask(time.Time{}, test.hasExecutionPriority, 0); action != expected {
 				t.Errorf("%+v: action %d is %d, expected %d", test, index, action, expected)
 			}
 		}
@@ -60,35 +64,38 @@ func TestNoFurtherTaskStartsWhileGoroutinesWaitForProcessors(t *testing.T) {
 
 func TestReadsThatWaitForTheDiskAreLimitedAndNeverLost(t *testing.T) {
 	const maxActiveCount = 16
-	polled, err := newPoller()
-	requireNoError(t, err)
-	defer polled.close()
-	h := &diskHandler{diskResults: make(chan struct{}), outcomes: make(chan bool)}
-	defer close(h.diskResults)
-	h.loop = newEventLoop(polled, h, maxActiveCount)
-	h.loop.countRunnable = func() int { return 0 }
-	class := h.loop.queue.addClass()
-	requireOutcome := func(age time.Duration, expected bool) {
-		t.Helper()
-		h.enqueueRead(class, age)
-		if actual := <-h.outcomes; actual != expected {
-			t.Fatalf("a read of age %s executes: %v, expected %v", age, actual, expected)
+	for lag, expectedActiveCount := range map[time.Duration]int{0: maxActiveCount, maxExcessLag: maxActiveCount, maxExcessLag + 2*halvingLag: maxActiveCount / 4, time.Hour: 2} {
+		polled, err := newPoller()
+		requireNoError(t, err)
+		defer polled.close()
+		h := &diskHandler{diskResults: make(chan struct{}), outcomes: make(chan bool)}
+		defer close(h.diskResults)
+		h.lag.Store(int64(lag))
+		h.loop = newEventLoop(polled, h, maxActiveCount)
+		h.loop.countRunnable = func() int { return 0 }
+		class := h.loop.queue.addClass()
+		requireOutcome := func(age time.Duration, expected bool) {
+			t.Helper()
+			h.enqueueRead(class, age)
+			if actual := <-h.outcomes; actual != expected {
+				t.Fatalf("with a lag of %s, a read of age %s executes: %v, expected %v", lag, age, actual, expected)
+			}
 		}
-	}
-	// These reads do not time out within the test.
-	const futureAge = -time.Hour
-	for range maxActiveCount {
-		requireOutcome(futureAge, true)
-	}
-	requireOutcome(maxQueueTimeout, false)
-	h.enqueueRead(class, futureAge)
-	select {
-	case <-h.outcomes:
-		t.Fatalf("more than %d reads execute", maxActiveCount)
-	case <-time.After(50 * time.Millisecond):
-	}
-	if h.diskResults <- struct{}{}; !<-h.outcomes {
-		t.Fatal("the queued read was refused although an active one had finished")
+		// These reads do not time out within the test.
+		const futureAge = -time.Hour
+		for range expectedActiveCount {
+			requireOutcome(futureAge, true)
+		}
+		requireOutcome(maxQueueTimeout, false)
+		h.enqueueRead(class, futureAge)
+		select {
+		case <-h.outcomes:
+			t.Fatalf("with a lag of %s, more than %d reads execute", lag, expectedActiveCount)
+		case <-time.After(50 * time.Millisecond):
+		}
+		if h.diskResults <- struct{}{}; !<-h.outcomes {
+			t.Fatal("the queued read was refused although an active one had finished")
+		}
 	}
 }
 

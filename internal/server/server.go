@@ -112,6 +112,9 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 // hasExecutionPriority implements loopHandler.
 func (s *server) hasExecutionPriority(now time.Time) bool { return s.replica.HasExecutionPriority(now) }
 
+// getExcessLag implements loopHandler.
+func (s *server) getExcessLag() time.Duration { return s.replica.GetExcessLag() }
+
 func (s *server) getTaskClass(r *request) *taskClass {
 	if r.route != nil {
 		return r.route.class
