@@ -68,7 +68,7 @@ func (c *commit) applyChanges(changes []*Change, source node.Source) error {
 	r := &c.router
 	prefetched, _ := source.(PrefetchedSource)
 	for {
-		r.deferred, r.deferredStub = nil, nil
+		r.deferred = deferredChanges{isListed: map[node.Reference]bool{}}
 		for len(changes) > 0 {
 			count, err := r.routeBatch(c.result.Root.Reference, changes, prefetched)
 			if err != nil {
@@ -77,10 +77,10 @@ func (c *commit) applyChanges(changes []*Change, source node.Source) error {
 			c.applyBatch(r.batch)
 			changes = changes[count:]
 		}
-		if changes = r.deferred; len(changes) == 0 {
+		if changes = r.deferred.changes; len(changes) == 0 {
 			return nil
 		}
-		if err := r.loadLeaves(c.result.Root.Reference, changes, source); err != nil {
+		if err := r.loadLeaves(source); err != nil {
 			return err
 		}
 	}

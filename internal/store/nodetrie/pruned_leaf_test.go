@@ -97,3 +97,16 @@ func TestChangesOfAPrunedLeafShareABatch(t *testing.T) {
 		t.Errorf("the commit loaded %v leaves and changed %d pruned ones, expected none and %d", f.loadCounts, f.prunedChangeCount, count/32)
 	}
 }
+
+// TestPrefixKeyDefersTheLaterChangesOfItsLeaf deletes an absent key that sorts before all others, and whose descent ends at the last leaf.
+func TestPrefixKeyDefersTheLaterChangesOfItsLeaf(t *testing.T) {
+	const start, value = 1 << 16, "a value that makes its entry no small one"
+	f := newDefaultFixture(t)
+	f.commit(listPuts(start, start+1024, 1, value)...)
+	uncached, covered := newPut(start+5, "new"), newPut(start+1000, "new")
+	f.pruneLeaves(covered.Key)
+	f.commit(nodetrie.Change{Key: covered.Key[:len(covered.Key)-2], IsDeleted: true}, uncached, covered)
+	if !slices.Equal(f.loadCounts, []int{2}) || f.prunedChangeCount != 0 {
+		t.Errorf("the commit loaded %v leaves and changed %d pruned ones, expected one load of 2 and none", f.loadCounts, f.prunedChangeCount)
+	}
+}

@@ -31,9 +31,24 @@ type router struct {
 	fragments []node.Reference
 	// prunedStub is the last stub of batch whose pruned leaf takes its changes, or nil.
 	prunedStub *node.Stub
-	// deferred has the changes that routeBatch has skipped because they need a load. deferredStub is the leaf of the last one.
-	deferred     []*Change
-	deferredStub *node.Stub
+	deferred   deferredChanges
+}
+
+// deferredChanges has the changes that need a load, and their leaves, in key order.
+//
+// Invariant: every later change of such a leaf is deferred too. If its pruned leaf took one, the commit would have to load a stub
+// that it has made.
+type deferredChanges struct {
+	changes  []*Change
+	stubs    []*node.Stub
+	isListed map[node.Reference]bool
+}
+
+func (d *deferredChanges) addChange(change *Change, stub node.Reference) {
+	if d.changes = append(d.changes, change); !d.isListed[stub] {
+		d.isListed[stub] = true
+		d.stubs = append(d.stubs, stub.GetStub())
+	}
 }
 
 // findLabelBit returns the first bit in which key differs from the label of stub, or fragment.NoBit.
@@ -76,19 +91,9 @@ func (c *Change) countBytes() int {
 	return byteCount
 }
 
-// loadLeaves loads all leaves that changes need, with one call of source.
-func (r *router) loadLeaves(root node.Reference, changes []*Change, source node.Source) error {
-	var stubs []*node.Stub
-	isListed := map[*node.Stub]bool{}
-	for ; len(changes) > 0; changes = changes[min(groupLength, len(changes)):] {
-		cursors := r.descend(root, changes)
-		for index := range cursors {
-			if current := &cursors[index]; r.needsLoad(root, current, changes[index:]) && !isListed[current.reference.GetStub()] {
-				isListed[current.reference.GetStub()] = true
-				stubs = append(stubs, current.reference.GetStub())
-			}
-		}
-	}
+// loadLeaves loads the leaves of the deferred changes, with one call of source.
+func (r *router) loadLeaves(source node.Source) error {
+	stubs := r.deferred.stubs
 	if err := source.LoadSubtrees(stubs, make([]node.Reference, len(stubs))); err != nil {
 		return err
 	}
@@ -116,9 +121,8 @@ func (r *router) routeBatch(root node.Reference, changes []*Change, prefetched P
 			if ahead := index + prefetchDistance; ahead < len(group) {
 				group[ahead].prefetchValue()
 			}
-			if current := &cursors[index]; r.isDeferred(current) || r.needsLoad(root, current, changes[count:]) {
-				r.deferred = append(r.deferred, group[index])
-				r.deferredStub = current.reference.GetStub()
+			if current := &cursors[index]; r.deferred.isListed[current.reference] || r.needsLoad(root, current, changes[count:]) {
+				r.deferred.addChange(group[index], current.reference)
 			} else if err := r.routeChange(group[index], current); err != nil {
 				return 0, err
 			}
@@ -130,12 +134,6 @@ func (r *router) routeBatch(root node.Reference, changes []*Change, prefetched P
 
 func (r *router) hasRoom() bool {
 	return len(r.fragments) < maxBatchFragmentCount && len(r.batch) < maxBatchLength && len(r.data) < maxBatchBytes
-}
-
-// isDeferred reports whether c has ended at the leaf of an earlier deferred change. Its pruned leaf must take no later one, or
-// the commit would have to load a stub that it has made.
-func (r *router) isDeferred(c *cursor) bool {
-	return r.deferredStub != nil && c.reference == r.deferredStub.GetReference()
 }
 
 // routeChange appends change, whose descent is c, to r.batch if it has an effect.
