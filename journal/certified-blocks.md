@@ -17,6 +17,9 @@ A voter now skips the signature checks of a block at or below its highest certif
 Only a faulty leader proposes an invalid signature. The quorum ignores that write and the lagging voter applies it, so the voter fails at step 2. It then restarts from its certified checkpoint, or copies the state if it has none, and makes all checks
 until its process ends. A second divergence stops it. **So a faulty leader can make each lagging voter restart once.** If the file of certificates is lost in step 3 as well, the voter signs wrong headers, which match no other voter's, until the next certificate arrives.
 
+Only a certificate that has arrived since the start counts, because some peer then has that state. With those on disk, all voters could checkpoint a forged write after a common crash, and leave no state to copy.
+So that replay gains nothing. A faulty leader that withholds a certificate until such a replay could still cause this.
+
 My first version relied on the core, which already signs nothing below a certificate that it has verified. But certificates also come from the disk and from membership proofs, which the core never sees.
 
 `TestLaggingVoterRecoversFromAForgedWrite` has the divergent case on real processes, and `TestVoterSignsNothingBeforeItMatchesARequiredHeader` step 2.

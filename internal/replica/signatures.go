@@ -25,8 +25,12 @@ func (p *pipeline) updateSignatureChecks() {
 	p.isSigner.Store(isSigner)
 }
 
+// maySkipSignatures requires a certificate that has arrived since the start. After a crash of all voters, each could otherwise
+// checkpoint a forged write, and none would have a state for the others to copy.
 func (p *pipeline) maySkipSignatures(block *checkedBlock) bool {
-	return !p.replica.hasDivergedWithoutChecks && (!p.isSigner.Load() || block.Height <= p.certificates.getHighestHeader().Height)
+	certifiedHeight := p.certificates.getHighestHeader().Height
+	isCertified := block.Height <= certifiedHeight && certifiedHeight > p.certificates.getRecoveredHeight()
+	return !p.replica.hasDivergedWithoutChecks && (isCertified || !p.isSigner.Load())
 }
 
 // parseWrites sets the writes of block, with the checks that the replica makes now.

@@ -31,6 +31,16 @@ func TestVoterSkipsSignaturesOnlyUpToItsHighestCertificate(t *testing.T) {
 	}
 }
 
+func TestVoterSkipsNoSignatureForACertificateFromBeforeItsStart(t *testing.T) {
+	const certifiedHeight = 10
+	p, stored := newTestPipeline(t, 0), &certificate.Certificate{Header: certificate.Header{Height: certifiedHeight}}
+	p.certificates.recovered = map[uint64]*certificate.Certificate{certifiedHeight: stored}
+	p.certificates.highest.Store(stored)
+	if p.isSigner.Store(true); p.maySkipSignatures(&checkedBlock{}) {
+		t.Error("maySkipSignatures is true, expected false")
+	}
+}
+
 func TestOnlyTheFirstDivergenceIsBlamedOnSkippedSignatures(t *testing.T) {
 	for name, test := range map[string]struct {
 		reliesOnCertificates, hasUncertifiedCheckpoint bool
