@@ -168,7 +168,12 @@ func (r *request) readBody(transfers *budget, admission replica.Admission) (err 
 			r.bodyReservation.shrink(cap(r.body), transferUsage)
 		}
 	case length > smallBodyBytes:
-		err = r.readUpload(transfers, admission, r.reader, length, true)
+		if err = r.readUpload(transfers, admission, r.reader, length, true); errors.Is(err, errQueueTimeout) && r.connection.http2Stream == nil {
+			// Unread input would end the connection, and its client's next handshake costs more than the rest of the body.
+			r.connection.extendReadDeadline(time.Now().Add(readTimeout))
+			_, discardErr := r.reader.Discard(length - len(r.body))
+			r.hasUnreadInput = discardErr != nil
+		}
 	case length > 0:
 		r.body, err = r.reader.Peek(length)
 		_, _ = r.reader.Discard(len(r.body)) // Buffered bytes cannot fail, and stay valid until the next read.

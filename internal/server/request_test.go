@@ -123,14 +123,17 @@ func (a *stubAdmission) Acquire() error { return a.err }
 
 func (*stubAdmission) Release() {}
 
-func TestLargeBodyIsNeitherReceivedNorReservedBeforeItsAdmission(t *testing.T) {
+func TestLargeBodyIsNeitherKeptNorReservedBeforeItsAdmission(t *testing.T) {
 	c, _ := openTestConnection(t, startTestPoller(t))
 	body := make([]byte, 900_000)
-	for header, encoded := range map[string][]byte{fmt.Sprint("Content-Length: ", len(body)): body, chunkedHeader: encodeChunks(body)} {
-		transfers, input := newBudget(4*api.MaxRequestBytes, 1), bytes.NewReader(encoded)
-		err := newUploadRequest(t, c, header, input).readBody(transfers, &stubAdmission{err: errQueueTimeout})
-		if readBytes := len(encoded) - input.Len(); !errors.Is(err, errQueueTimeout) || readBytes > 2*smallBodyBytes || transfers.getUsedBytes() > 0 {
-			t.Errorf("%s: read %d bytes and reserved %d with error %v, expected at most %d, none and a timeout", header, readBytes, transfers.getUsedBytes(), err, 2*smallBodyBytes)
+	for header, input := range map[string][]byte{fmt.Sprint("Content-Length: ", len(body)): body, chunkedHeader: encodeChunks(body)} {
+		transfers, r := newBudget(4*api.MaxRequestBytes, 1), newUploadRequest(t, c, header, bytes.NewReader(input))
+		err := r.readBody(transfers, &stubAdmission{err: errQueueTimeout})
+		if !errors.Is(err, errQueueTimeout) || len(r.body) > smallBodyBytes || transfers.getUsedBytes() > 0 {
+			t.Errorf("%s: kept %d bytes and reserved %d with error %v, expected at most %d, none and a timeout", header, len(r.body), transfers.getUsedBytes(), err, smallBodyBytes)
+		}
+		if keepsConnection := !r.hasUnreadInput && r.awaitStart() != nil; keepsConnection != (header != chunkedHeader) {
+			t.Errorf("%s: the connection is ready for another request: %v, expected that after a body of known length", header, keepsConnection)
 		}
 	}
 }
