@@ -17,9 +17,6 @@ const (
 	stallTimeout       = time.Second
 )
 
-// maxRecallWait bounds the wait for memory that the cache has borrowed. It returns that only while blocks commit.
-const maxRecallWait = 3 * time.Second
-
 // budget divides a fixed amount of memory among requests, so that those of one size cannot
 // take the share of others. See journal/overload-control.md.
 //
@@ -44,9 +41,6 @@ type budget struct {
 	// buildCount of the holders are builds, with buildBytes in total.
 	buildCount int
 	buildBytes int64
-	// withheldBytes is the part of capacity that the cache has borrowed. needsRecall means that a waiter lacks only that.
-	withheldBytes int64
-	needsRecall   bool
 }
 
 // sizeClass has the builds with their responses, or the other transfers, whose sizes are within one power of two.
@@ -82,8 +76,6 @@ type reservation struct {
 	isPartial    bool
 	usage        usage
 	progressTime time.Time
-	// recallDeadline ends the wait for withheldBytes.
-	recallDeadline time.Time
 	// evict ends the request, which then frees its memory. It must not block.
 	evict   func()
 	granted chan struct{}
@@ -145,9 +137,6 @@ func (b *budget) waitForGrant(ctx context.Context, deadline time.Time, r *reserv
 		classIndex++
 	}
 	r.budget, r.class, r.granted = b, &b.classes[classIndex], make(chan struct{})
-	if now := time.Now(); deadline.Sub(now) > maxRecallWait {
-		r.recallDeadline = now.Add(maxRecallWait)
-	}
 	r.class.waiters.add(r)
 	for {
 		b.grantWaiters()
@@ -179,11 +168,6 @@ func (b *budget) grantWaiters() {
 		})
 		if b.usedBytes+waiter.byteCount > b.capacity {
 			return
-		}
-		if b.usedBytes+waiter.byteCount > b.capacity-b.withheldBytes {
-			if b.needsRecall = true; time.Now().Before(waiter.recallDeadline) {
-				return
-			}
 		}
 		waiter.class.waiters.removeFirst()
 		if waiter.usage == buildUsage {
@@ -279,20 +263,6 @@ func (b *budget) endPartial(r *reservation) {
 	if r.isPartial {
 		r.isPartial, b.partialBytes = false, b.partialBytes-r.byteCount
 	}
-}
-
-// withholdBytes makes requests wait for the last withheldBytes of the capacity. It returns the bytes in use, or the whole capacity
-// if a request has needed withheld ones since the last call.
-func (b *budget) withholdBytes(withheldBytes int64) (neededBytes int64) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.withheldBytes = withheldBytes
-	b.grantWaiters()
-	if neededBytes = b.usedBytes; b.needsRecall {
-		neededBytes = b.capacity
-	}
-	b.needsRecall = false
-	return neededBytes
 }
 
 func (b *budget) getUsedBytes() int64 {

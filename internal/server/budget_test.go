@@ -192,27 +192,3 @@ func TestPartialUploadsTakeAtMostHalfOfTheBudget(t *testing.T) {
 		}
 	})
 }
-
-func TestBudgetWaitsForTheBytesThatTheCacheHasBorrowed(t *testing.T) {
-	runBudgetScenario(t, func(s *budgetScenario) {
-		withholdBytes := func(withheldBytes, expectedBytes int64) {
-			t.Helper()
-			if neededBytes := s.budget.withholdBytes(withheldBytes); neededBytes != expectedBytes {
-				s.t.Fatalf("withholdBytes(%d) is %d, expected %d", withheldBytes, neededBytes, expectedBytes)
-			}
-		}
-		withholdBytes(75, 0)
-		s.reserve("large", 40, writeUsage)
-		s.reserve("small", 10, writeUsage)
-		s.requireEvents("grant small")
-		withholdBytes(75, 100)
-		s.requireEvents()
-		withholdBytes(50, 50)
-		s.requireEvents("grant large")
-		// A replica that commits no block returns nothing.
-		s.reserve("late", 40, writeUsage)
-		s.requireEvents()
-		time.Sleep(maxRecallWait)
-		s.requireEvents("grant late")
-	})
-}

@@ -108,12 +108,13 @@ func configureScheduler() {
 
 // configureGarbageCollector leaves alone what the environment sets.
 func (s *server) configureGarbageCollector(ctx context.Context) {
-	memory, transferBytes := int64(s.settings.Memory), s.settings.GetTransferBytes()
+	memory := int64(s.settings.Memory)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The Go runtime counts neither the cache nor the large responses.
 		lender := heap.Lender{
-			HeapBytes: memory - s.settings.GetCacheBytes() - transferBytes - min(memory/16, unmanagedBytes), TransferBytes: transferBytes,
-			WithholdTransferBytes: s.transfers.withholdBytes, SetLoanLimit: s.replica.SetLoanLimit,
+			HeapBytes:               memory - s.settings.GetCacheBytes() - s.settings.GetTransferBytes() - min(memory/16, unmanagedBytes),
+			ConnectionBytes:         int64(s.settings.MaxConnections) * config.ConnectionBytes,
+			WithholdConnectionBytes: s.limit.withholdBytes, SetLoanLimit: s.replica.SetLoanLimit,
 		}
 		go lender.Run(ctx)
 	}

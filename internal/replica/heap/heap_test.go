@@ -26,7 +26,7 @@ func TestLimitHeadroomSetsTheGoal(t *testing.T) {
 
 // runLender runs a Lender whose cache borrows nothing.
 func runLender(ctx context.Context, heapBytes int64) {
-	lender := Lender{HeapBytes: heapBytes, WithholdTransferBytes: func(int64) int64 { return 0 }, SetLoanLimit: func(int64) int64 { return 0 }}
+	lender := Lender{HeapBytes: heapBytes, WithholdConnectionBytes: func(int64) int64 { return 0 }, SetLoanLimit: func(int64) int64 { return 0 }}
 	lender.Run(ctx)
 }
 
@@ -66,40 +66,39 @@ func TestLimitLeavesHeadroomAboveALargeHeap(t *testing.T) {
 }
 
 func TestLoanFollowsTheRecentPeakOfTheNeed(t *testing.T) {
-	const heapBytes, transferBytes, lendableBytes = 400 << 20, 100 << 20, 75 << 20
+	const heapBytes, connectionBytes, lendableBytes = 400 << 20, 160 << 20, 120 << 20
 	type outcome struct{ offeredBytes, withheldBytes, limitBytes int64 }
-	var neededBytes, borrowedBytes int64
+	var usedBytes, borrowedBytes int64
 	var actual outcome
 	lender := Lender{
-		HeapBytes: heapBytes, TransferBytes: transferBytes,
-		WithholdTransferBytes: func(byteCount int64) int64 {
+		HeapBytes: heapBytes, ConnectionBytes: connectionBytes,
+		WithholdConnectionBytes: func(byteCount int64) int64 {
 			actual.withheldBytes = byteCount
-			return neededBytes
+			return usedBytes
 		},
 		SetLoanLimit: func(byteCount int64) int64 {
 			actual.offeredBytes = byteCount
 			return borrowedBytes
 		},
 	}
-	quiet, flooded := usage{liveBytes: 100 << 20, overheadBytes: 20 << 20}, usage{liveBytes: 500 << 20, overheadBytes: 20 << 20}
-	quietBytes, now := getMinLimitBytes(quiet), time.Unix(0, 0)
-	idleBytes := heapBytes - quietBytes + lendableBytes
+	quiet, busy, flooded := usage{liveBytes: 100 << 20}, usage{liveBytes: 280 << 20}, usage{liveBytes: 500 << 20}
+	now := time.Unix(1, 0)
 	for _, step := range []struct {
-		name                       string
-		delay                      time.Duration
-		current                    usage
-		neededBytes, borrowedBytes int64
-		expected                   outcome
+		name                     string
+		delay                    time.Duration
+		current                  usage
+		usedBytes, borrowedBytes int64
+		expected                 outcome
 	}{
-		{"nothing borrowed", 0, quiet, 0, 0, outcome{idleBytes, 0, heapBytes}},
-		{"all borrowed", time.Second, quiet, 0, idleBytes, outcome{idleBytes, 0, quietBytes + transferBytes - lendableBytes}},
-		{"transfers", time.Second, quiet, transferBytes, idleBytes, outcome{idleBytes - lendableBytes, lendableBytes, quietBytes}},
-		{"flood", time.Second, flooded, 0, 10 << 20, outcome{0, lendableBytes, getMinLimitBytes(flooded)}},
-		{"nearly returned", time.Second, flooded, 0, 0, outcome{0, 10 << 20, getMinLimitBytes(flooded)}},
+		{"nothing borrowed", 0, quiet, 0, 0, outcome{lendableBytes, 0, heapBytes}},
+		{"all borrowed", time.Second, quiet, 0, lendableBytes, outcome{lendableBytes, 0, heapBytes - lendableBytes}},
+		{"connections", time.Second, quiet, 40 << 20, lendableBytes, outcome{80 << 20, lendableBytes, heapBytes - lendableBytes}},
+		{"live data", time.Second, busy, 0, 80 << 20, outcome{heapBytes - getMinLimitBytes(busy), lendableBytes, getMinLimitBytes(busy)}},
+		{"flood", time.Second, flooded, 0, 0, outcome{0, 80 << 20, getMinLimitBytes(flooded)}},
 		{"after the flood", peakPeriod, quiet, 0, 0, outcome{0, 0, heapBytes}},
-		{"long after the flood", peakPeriod, quiet, 0, 0, outcome{idleBytes, 0, heapBytes}},
+		{"long after the flood", peakPeriod, quiet, 0, 0, outcome{lendableBytes, 0, heapBytes}},
 	} {
-		now, neededBytes, borrowedBytes = now.Add(step.delay), step.neededBytes, step.borrowedBytes
+		now, usedBytes, borrowedBytes = now.Add(step.delay), step.usedBytes, step.borrowedBytes
 		if actual.limitBytes = lender.updateLoan(now, step.current); actual != step.expected {
 			t.Errorf("%s: the outcome is %+v, expected %+v", step.name, actual, step.expected)
 		}

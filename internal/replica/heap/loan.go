@@ -9,24 +9,24 @@ import (
 // peakPeriod is the least time for which a peak of the need limits the loan. It spans several checkpoints, whose buffers vary most.
 const peakPeriod = 30 * time.Second
 
-// Lender offers the cache the memory that the Go heap and the large transfers leave idle. Their shares are sized for floods, and
-// the cache turns each byte into fewer disk reads. See journal/memory-loan.md.
+// Lender offers the cache the memory of the connections that are not open. Their share is sized for a flood, and the cache turns each
+// byte into fewer disk reads. See journal/memory-loan.md.
 //
 // Invariants:
-//   - The runtime's limit is at most HeapBytes, and leaves room for the transfers and for what the cache still holds, unless the live
-//     data needs more.
-//   - A quarter of TransferBytes is never lent, so ordinary uploads do not wait for the cache. Of the rest, the part that the cache
-//     holds is withheld from the transfers, which could take it much faster than the cache can return it.
+//   - What the cache holds is withheld from the connections, which could take it much faster than the cache can return it. So the loan
+//     adds nothing to the memory of a flood, even while no block commits and nothing is returned.
+//   - A quarter of the share is never lent, and neither is twice the recent use, so only a sudden burst meets the lower limit.
+//   - The share is a part of HeapBytes, and is not lent as far as the live data and its garbage need it.
 type Lender struct {
-	// HeapBytes and TransferBytes are the shares of the Go heap and of the transfers.
-	HeapBytes, TransferBytes int64
-	// WithholdTransferBytes keeps the transfers from withheldBytes of their share, and returns the part of that share which they need.
-	WithholdTransferBytes func(withheldBytes int64) (neededBytes int64)
+	// HeapBytes is the runtime's limit without a loan, and ConnectionBytes the connections' part of that.
+	HeapBytes, ConnectionBytes int64
+	// WithholdConnectionBytes keeps the connections from withheldBytes of their share, and returns the part that they use.
+	WithholdConnectionBytes func(withheldBytes int64) (usedBytes int64)
 	// SetLoanLimit offers the cache offeredBytes beyond its share, and returns how many it holds there.
 	SetLoanLimit func(offeredBytes int64) (borrowedBytes int64)
 
-	// peakBytes has the greatest need since periodStart, and that of the period before.
-	peakBytes   [2]int64
+	// idleBytes has the least idle memory since periodStart, and that of the period before.
+	idleBytes   [2]int64
 	periodStart time.Time
 	// borrowedBytes is the last result of SetLoanLimit.
 	borrowedBytes int64
@@ -40,13 +40,17 @@ func (l *Lender) Run(ctx context.Context) {
 
 // updateLoan sets the offer, and returns the runtime's limit.
 func (l *Lender) updateLoan(now time.Time, current usage) int64 {
-	if now.Sub(l.periodStart) >= peakPeriod {
-		l.peakBytes, l.periodStart = [2]int64{0, l.peakBytes[0]}, now
+	minLimitBytes := getMinLimitBytes(current)
+	keptBytes := max(2*l.WithholdConnectionBytes(l.borrowedBytes), l.ConnectionBytes/4)
+	idleBytes := max(min(l.ConnectionBytes-keptBytes, l.HeapBytes-minLimitBytes), 0)
+	switch {
+	case l.periodStart.IsZero():
+		l.idleBytes, l.periodStart = [2]int64{idleBytes, idleBytes}, now
+	case now.Sub(l.periodStart) >= peakPeriod:
+		l.idleBytes, l.periodStart = [2]int64{idleBytes, l.idleBytes[0]}, now
+	default:
+		l.idleBytes[0] = min(l.idleBytes[0], idleBytes)
 	}
-	minLimitBytes, totalBytes, keptBytes := getMinLimitBytes(current), l.HeapBytes+l.TransferBytes, l.TransferBytes/4
-	idleHeapBytes := max(l.HeapBytes-minLimitBytes, 0)
-	transferBytes := l.WithholdTransferBytes(min(max(l.borrowedBytes-idleHeapBytes, 0), l.TransferBytes-keptBytes))
-	l.peakBytes[0] = max(l.peakBytes[0], minLimitBytes+max(transferBytes, keptBytes))
-	l.borrowedBytes = l.SetLoanLimit(max(totalBytes-max(l.peakBytes[0], l.peakBytes[1]), 0))
-	return max(min(l.HeapBytes, totalBytes-transferBytes-l.borrowedBytes), minLimitBytes)
+	l.borrowedBytes = l.SetLoanLimit(min(l.idleBytes[0], l.idleBytes[1]))
+	return max(l.HeapBytes-l.borrowedBytes, minLimitBytes)
 }
