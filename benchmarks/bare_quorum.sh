@@ -31,14 +31,16 @@ done
 # run_writes takes the offered rate.
 run_writes() {
   taskset -c "$GENERATOR_CPUS" "$PROOFJOIN" bench --cluster "$directory/cluster.json" --key "$directory/admin.key" --workload "$WORKLOAD" --scale "$SCALE" --samples 0 \
-    --endpoints "$(IFS=,; echo "${urls[*]}")" --run "$RANDOM" --read-rate 0 --write-rate "$1" --warm-up 6s --duration "${DURATION}s" --json 2>/dev/null |
+    --endpoints "$(IFS=,; echo "${urls[*]}")" --run "$RANDOM" --read-rate 0 --write-rate "$1" --warm-up 6s --duration "${DURATION}s" --json |
     jq -r '"\(.writes_per_second | round) writes/s, p99 \(.write_p99_ms | round) ms"'
 }
 
+# The generator starts first, because it gives up if its first read fails.
 run_floods() {
+  sleep 3
   for index in "${!urls[@]}"; do
     taskset -c $((FIRST_CPU + index % CPU_COUNT)) "$FLOOD" -url "${urls[index]}" -admin "http://127.0.0.1:$((BASE_PORT + 3 * index + 2))" -workload "$WORKLOAD" -scale "$SCALE" \
-      -kind feed -connections "$CONNECTIONS" -warm-up 7s -duration "${DURATION}s" &
+      -kind feed -connections "$CONNECTIONS" -warm-up 4s -duration "${DURATION}s" &
   done | awk '{ total += $2 } END { printf "%.0f feeds/s a voter\n", total / NR }'
 }
 
