@@ -39,7 +39,10 @@ func (s *slab[T]) allocate(length int) []T {
 // reset invalidates all allocations, and frees one of the chunks that they did not use. Block sizes
 // vary, so the next block may need the others.
 func (s *slab[T]) reset() {
-	for _, chunk := range s.chunks[:s.usedCount] {
+	for index, chunk := range s.chunks[:s.usedCount] {
+		if index == s.usedCount-1 {
+			chunk = chunk[:len(chunk)-len(s.free)]
+		}
 		clear(chunk)
 	}
 	keptCount := max(s.usedCount, len(s.chunks)-1)
