@@ -180,3 +180,17 @@ One replica on 3 shared vCPUs had `large-app.json` with 8 million documents in 5
 | **Four rounds** | 5,531 (the first version); 5,345; 5,372 | 2.76 to 2.81 | 382 to 396 |
 
 In 28 of 30 random histories with allowances that many writes exceed, each block had the root, the work and the deferrals that 39b53940 computes under its rules. The other two also differ between runs of that release, so they could not be compared.
+
+### Loading still earlier
+
+Once the commit overlapped its own loads, execution's wall time was the limit. The same replica, with a disk of 16,700 reads/s and 9,500 writes/s offered, switched between these variants every 2 s. Each has 10 turns, and a standard error of 140 to 250.
+
+| Also loaded early | Writes/s | Reads a write | Busy: execution, commit |
+|---|--:|--:|--:|
+| Nothing | 6,323 | 2.10 | 93, 91% |
+| **The pins of the named and the liked posts, while the block waits (chosen)** | **7,066** | 2.05 | 90, 91% |
+| Those, and their entries in `by_owner` | 6,883 | 2.05 | 86, 82% |
+| Those pins, and the likes' own entries when the execution starts | 6,731 | 2.09 | 96, 82% |
+| The likes' entries when the execution starts, and the posts' after its scans | 6,322 | 2.11 | 95, 79% |
+
+I expected most from the last, which takes the commit's loads under the execution. It only moves the wait: the execution's remaining rounds then queue behind those loads.

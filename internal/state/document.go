@@ -20,6 +20,12 @@ type version struct {
 	parts []trie.Part
 }
 
+// setParts replaces the body and the parts of v, which has trie.MaxPartCount of them, by those of value.
+func (v *version) setParts(value trie.Value) {
+	clear(v.parts[len(value.AppendParts(v.parts[:0])):])
+	v.body = v.parts[schema.BodyPart].Data
+}
+
 // knownValues are values of a document before the block that another read has returned, such as the scan of an index.
 // They only spare its lookups their search, so they change neither when it counts as loaded nor any work.
 type knownValues struct {
@@ -160,7 +166,7 @@ func (e *execution) loadDirtyParts(c *collection) {
 	documents := c.dirty[c.partsLoadedCount:]
 	c.partsLoadedCount = len(c.dirty)
 	var absent, present []*document
-	needsPins := c.hasSecondaryPinIndex()
+	needsPins := hasSecondaryPinIndex(c.Collection)
 	for _, d := range documents {
 		d.stored.parts, d.current.parts = e.partSlab.allocate(c.partCount), e.partSlab.allocate(c.partCount)
 		if d.primaryValue.AppendParts(d.stored.parts[:0]); d.stored.body == nil && len(c.Embedded) > 0 {

@@ -5,6 +5,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 // namedKeys collects the primary keys that the writes of a block name. An operation is not validated yet.
@@ -14,9 +15,9 @@ type namedKeys struct {
 	values       []schema.Value
 }
 
-// PrefetchNamedDocuments loads the accounts of writes, the documents that they name, and those that embed them by a field of the key.
-// Those are the first dependent rounds of the block's reads. Loaded while the block waits for Prepare, they also keep the disk
-// busy while earlier blocks compute. Like an execution, it loads at most one byte for each tick of the block's allowance.
+// PrefetchNamedDocuments loads the accounts of writes, the documents that they name, those that embed them by a field of the key, and the
+// pins of all those. Those are the first dependent rounds of the block's reads. Loaded while the block waits for Prepare, they also keep the disk
+// busy while earlier blocks compute. Each of its rounds loads at most one byte for each tick of the block's allowance.
 // It changes no result, and may run beside Prepare and Commit. See journal/block-pipeline.md.
 func (m *Machine) PrefetchNamedDocuments(writes []*write.Signed, allowance work.Units) {
 	if m.store.IsResident() || m.store.IsCongested() {
@@ -44,6 +45,41 @@ func (m *Machine) PrefetchNamedDocuments(writes []*write.Signed, allowance work.
 		trees = append(trees, *tree)
 	}
 	m.store.PrefetchChanges(trees, toTicks(allowance))
+	trees = nil
+	for c, tree := range named.byCollection {
+		if hasSecondaryPinIndex(c) && !m.store.IsCongested() {
+			trees = append(trees, m.listPinIndexKeys(c, tree, toTicks(allowance)))
+		}
+	}
+	m.store.PrefetchChanges(trees, toTicks(allowance))
+}
+
+// listPinIndexKeys returns the keys in the PinIndex of c of the stored documents among primary, as far as it can read them within maxBytes.
+func (m *Machine) listPinIndexKeys(c *schema.Collection, primary *store.ChangedKeys, maxBytes int) store.ChangedKeys {
+	var positions []int
+	pinned := store.ChangedKeys{TreeName: c.PinIndex.Tree, IsDeleted: func(index int) bool { return primary.IsDeleted(positions[index]) }}
+	snapshot, pin := m.pinLatest()
+	defer pin.Release()
+	values, maxValueBytes := make([]trie.Value, len(primary.Keys)), getMaxValueBytes(c.Primary())
+	// The last round may exceed its limit. The execution meets an error again.
+	_, _ = view{base: snapshot}.readLookups(maxBytes-minRoundLength*maxValueBytes, []lookups{{
+		treeName: primary.TreeName, maxValueBytes: maxValueBytes, keys: primary.Keys,
+		visit: func(index int, value trie.Value) { values[index] = value },
+	}})
+	var builder keyBuilder
+	var memory slab[byte]
+	stored := version{values: make([]schema.Value, len(c.Fields)), parts: make([]trie.Part, trie.MaxPartCount)}
+	for position, value := range values {
+		if stored.setParts(value); stored.body == nil {
+			continue
+		}
+		if _, err := c.Split(stored.values, primary.Keys[position], stored.body); err == nil {
+			for _, key := range builder.buildKeys(c.PinIndex, nil, &stored) {
+				pinned.Keys, positions = append(pinned.Keys, memory.clone(key)), append(positions, position)
+			}
+		}
+	}
+	return pinned
 }
 
 func (n *namedKeys) addOperation(active *schema.Schema, operation *write.Operation) {

@@ -57,3 +57,21 @@ func TestNamedPrefetchLoadsWhatLikesReadAndIgnoresInvalidOperations(t *testing.T
 		t.Errorf("the execution loaded %d leaves after a prefetch with an allowance of 1, expected about %d", limited, without)
 	}
 }
+
+func TestNamedPrefetchLoadsThePinsOfLikedPosts(t *testing.T) {
+	t.Parallel()
+	authors := []string{"author0", "author1", "author2", "author3"}
+	f := newQuotedPostsFixture(t, authors...)
+	var likes []*write.Signed
+	for _, author := range authors {
+		likes = append(likes, f.signWrite("admin", f.newLike("bob", author+"-3")))
+	}
+	f.reopenOnDisk(t)
+	f.machine.PrefetchNamedDocuments(likes, state.SharedAllowance)
+	startCount := f.store.GetStatistics().PageLoadCount
+	f.executeBlock(likes...)
+	// Each post has one more leaf, in by_owner. The others are those of small trees.
+	if loadCount := f.store.GetStatistics().PageLoadCount - startCount; loadCount >= int64(2*len(likes)) {
+		t.Errorf("the block loaded %d leaves after a prefetch, expected fewer than %d", loadCount, 2*len(likes))
+	}
+}

@@ -80,7 +80,7 @@ func (f *pinPrefetch) addDocument(d *document) {
 
 // addReferringDocument is addDocument for one that changes, and so also needs its pins.
 func (f *pinPrefetch) addReferringDocument(d *document) {
-	if f.addDocument(d); d.collection.hasSecondaryPinIndex() && d.known.pinnedValue == nil && !d.known.arePinsPrefetched {
+	if f.addDocument(d); hasSecondaryPinIndex(d.collection.Collection) && d.known.pinnedValue == nil && !d.known.arePinsPrefetched {
 		d.known.arePinsPrefetched, f.referring = true, append(f.referring, d)
 	}
 }
@@ -210,9 +210,8 @@ func (f *pinPrefetch) listPinIndexKeys(documents []*document) [][]byte {
 	var builder keyBuilder
 	keys, stored := f.keySlab.allocate(len(documents)), &version{parts: make([]trie.Part, trie.MaxPartCount)}
 	for index, d := range documents {
-		clear(stored.parts[:d.collection.corePartCount])
-		d.known.primaryValue.AppendParts(stored.parts[:0])
-		stored.body, stored.values = stored.parts[schema.BodyPart].Data, d.stored.values
+		stored.setParts(d.known.primaryValue)
+		stored.values = d.stored.values
 		keys[index] = f.getPinIndexKey(&builder, d, stored)
 		d.stored.values = stored.values
 	}

@@ -85,10 +85,7 @@ func (b *blockExecution) prepareAttempt(g group) *PreparedGroup {
 func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup {
 	m := b.machine
 	prepared := &PreparedGroup{referenceCount: 1, blockEffects: b.effects}
-	for prepared.pin == nil {
-		snapshot.base = m.store.Latest()
-		prepared.pin, _ = snapshot.base.Pin() // It fails only if a newer snapshot exists.
-	}
+	snapshot.base, prepared.pin = m.pinLatest()
 	e := newExecution(b, g, snapshot, m.takeWorkspace(b.catalog))
 	prepared.execution = e
 	switch {
@@ -111,6 +108,14 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 		e.finishBlock(b)
 	}
 	return prepared
+}
+
+func (m *Machine) pinLatest() (snapshot *store.Snapshot, pin *store.Pin) {
+	for pin == nil {
+		snapshot = m.store.Latest()
+		pin, _ = snapshot.Pin() // It fails only if a newer snapshot exists.
+	}
+	return snapshot, pin
 }
 
 // submitGroup returns the error of the execution of g, if it has one, and then changes nothing.
