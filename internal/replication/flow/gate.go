@@ -19,13 +19,16 @@ const (
 	maxCredit = 2 * MaxBlockWriteCount
 	// probeInterval is how often a limit admits a request without credit, which may be its only way to gain any.
 	probeInterval = 500 * time.Millisecond
+	// maxIdleTime is how long a limit lasts without a request. An SDK avoids a replica that has refused it for up to 3.2 s, and then
+	// sends it the whole overload.
+	maxIdleTime = 4 * time.Second
 )
 
 // Gate repeats the leader's refusals at a replica, before the signature checks that would take the cores
 // from execution. It needs no estimate of the capacity or of the number of replicas.
 //
 // A refusal starts a limit: for its account's key if it IsAccountOnly, and otherwise one that is shared by all
-// keys without their own. A limit ends when neither it nor the leader has refused a write for overloadPeriod.
+// keys without their own. A limit ends overloadPeriod after an admission that no refusal follows, by itself or by the leader.
 //
 // Invariants:
 //   - The Gate refuses nothing unless the leader has.
@@ -49,6 +52,16 @@ type limit struct {
 
 func (l *limit) hasRoom(now time.Time) bool {
 	return l.credit > 0 || now.Sub(l.lastAdmission) >= probeInterval
+}
+
+func (l *limit) admitWrite(now time.Time) {
+	if now.Sub(l.lastAdmission) >= probeInterval {
+		l.credit = max(l.credit, 0)
+	}
+	l.credit, l.lastAdmission = l.credit-1, now
+	if l.end.Sub(now) > overloadPeriod {
+		l.end = now.Add(overloadPeriod)
+	}
 }
 
 func (l *limit) getResultCredit(now time.Time) float64 {
@@ -93,7 +106,7 @@ func (g *Gate) removeEndedLimits(now time.Time) {
 }
 
 func (g *Gate) prolong(now time.Time, prolonged *limit) {
-	prolonged.end, g.lastEnd = now.Add(overloadPeriod), now.Add(overloadPeriod)
+	prolonged.end, g.lastEnd = now.Add(maxIdleTime), now.Add(maxIdleTime)
 }
 
 // findLimit returns nil if no limit applies to an encoded write.
@@ -134,12 +147,8 @@ func (g *Gate) Admit(now time.Time, writes [][]byte) bool {
 		return false
 	}
 	for _, data := range writes {
-		switch applied := g.findLimit(now, data); {
-		case applied == nil:
-		case now.Sub(applied.lastAdmission) >= probeInterval:
-			applied.credit, applied.lastAdmission = max(applied.credit, 0)-1, now
-		default:
-			applied.credit, applied.lastAdmission = applied.credit-1, now
+		if applied := g.findLimit(now, data); applied != nil {
+			applied.admitWrite(now)
 		}
 	}
 	return true

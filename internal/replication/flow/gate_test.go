@@ -51,6 +51,16 @@ func TestGateFollowsResultsAndOpensAfterTheOverload(t *testing.T) {
 	}
 }
 
+func TestLimitOutlastsThePenaltyOfAClient(t *testing.T) {
+	for idleTime, expectedCount := range map[time.Duration]int{3200 * ms: 1, maxIdleTime: 100} {
+		gate, now := &Gate{}, time.Now()
+		gate.AddRefusal(now, nil, false)
+		if count := countAdmitted(gate, now.Add(idleTime), 100); count != expectedCount {
+			t.Errorf("the gate admitted %d writes after %v without a request, expected %d", count, idleTime, expectedCount)
+		}
+	}
+}
+
 func TestRefusalOfOneAccountsBacklogLimitsOnlyThatAccount(t *testing.T) {
 	gate, now := &Gate{}, time.Now()
 	requireAdmission := func(expected bool, names ...string) {
