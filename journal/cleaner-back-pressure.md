@@ -48,3 +48,16 @@ The gaps under inserts alone had [another cause](bugs/checkpoint-of-inserts-held
 
 - No run limited the disk's operations a second, or had a purge or a backup beside the cleaner.
 - Nothing slows commits while emptied segments wait for a checkpoint.
+
+## A basic cloud disk, with a purge and a backup
+
+One voter with 512 MiB had its state and its log on a FUSE file system with one queue of 125 MB/s and 3,000 operations/s. Each write replaced 4 random documents, beside 50 reads a second.
+100 documents were taken down and purged, and `backup` wrote the whole state to another disk. Each row is one run on 3 shared cores. The capacity is that of a closed loop over 40 s. No answer was compared with a model.
+
+| Documents | Capacity, writes/s | Offered | Time | Checkpoints; cleaned | Purge; backup | Longest time without a height | Failed calls |
+|---|--:|--:|--:|---|---|--:|--:|
+| 400,000 of 1.5 KB | 530 | 265 | 200 s | 57; 650 MB | 4.1 s; 70 s | 1.3 s | 0 |
+| 15,000 of 36 KB | 50 | 25 | 130 s | 15; 860 MB | 1.4 s; 16 s | 0.5 s | 0 |
+| The same | 50 | 55 | 130 s | 24; 1,560 MB | 4.7 s; 34 s | 0.4 s | 613 writes, and no read |
+
+Nothing had to change. The disk bounded the first capacity. The second took only 47 MB/s, and was probably the limit of a block's bytes, which follows `memory`.
