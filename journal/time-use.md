@@ -245,6 +245,11 @@ No part has a fifth of the CPU time, and 2.1 cores idle while both stages wait f
 
 **The question for a rehearsal** on four voters of the fleet's size, each with its share of the feeds: what do those guests hold before the changes, and how large must a generator be? One machine has neither their disks nor their network.
 
+They took 10,900 writes/s beside 3,000 feeds/s each, with 3.1 reads a write at 1.3 ms. The commit was 76% busy, the disk 71%, 1.8 cores idled and the hosts took 0.9. Without a replica, three of those disks gave 56,000 to 95,000 reads/s of that size, and the fourth 25,000.
+So 20,000 writes/s need at most about two reads each. A generator needed 1.2 of its 4 cores, but hosts took 25 to 53% of three of the eight, so a fleet needs spare ones.
+
+**The question for a second rehearsal**, on 16 voters, of which a quorum ignores the slowest seven: what do the first changes give on such guests, and which `memory` holds the load?
+
 ## What stands in the way
 
 Speed work stopped here, at two thirds of the write rate.
