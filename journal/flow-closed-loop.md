@@ -1,7 +1,7 @@
 # Flow control with retries, long intervals and noisy voters
 
 The first model of the window has one voter, no queue, no gate and no retries. It missed three failures. `closedLoop` in `internal/replication/flow` adds those parts, and shows all three.
-The first two below are fixed. **The third is open.**
+The first two below are fixed. The third continues in [outage-backlog.md](outage-backlog.md).
 
 A model's figure is a share of the capacity, over three or four seeds. The real runs had three pinned vCPUs of a busy 32-vCPU guest, whose speed changed by up to a half between runs. Variants ran alternately or side by side.
 
@@ -35,7 +35,7 @@ It is the next step if a real bare quorum under a read overload, which was not r
 
 ## After an outage: open
 
-The aim was that failures end within 10 s of `/ready` at 95% of the capacity, that none occur at half, and that the stall credit goes. No option met both limits, so the credit stays.
+The aim was that failures end within 10 s of `/ready` at 95% of the capacity, that none occur at half, and that the stall credit goes. No option met both limits, so the credit stayed.
 
 The model's capacity is about 0.92. "Cold" is a slowdown of execution that falls to 1 within 8 s. A cell has the failed calls of the worst seed, and the time of the last after the outage.
 
@@ -70,4 +70,4 @@ What the runs showed:
 - **If the processor is the limit, the backlog is not in the leader's queue.** Without `write_cost`, the capacity was about 3,700. At 1,900 writes/s the queue stayed under 1 s and refused nothing, yet 2,173 and 2,317 calls failed.
   The writes waited in the intake or the client, where the age of a call does not order them. So the limit at half needs the order of the leader's queue before the signature checks too.
 
-`TestKnownIssueBacklogOfACrashFailsWritesLate` shows the late failures in the model.
+[outage-backlog.md](outage-backlog.md) has the rule that followed, and the real causes of the failures at half of the capacity.

@@ -23,7 +23,7 @@ const (
 //
 // A long backlog that hardly drains would fail calls at each later pause, for minutes. So it is checked once, drainCheckDelay
 // after the outage, and refused if it takes over maxDrainTime at the rate of the last burstWait.
-// See journal/flow-closed-loop.md.
+// See journal/outage-backlog.md.
 //
 // Invariant: the extension does not shrink with time, so a backlog that has passed the check is refused only if it grows.
 type recovery struct {

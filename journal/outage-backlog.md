@@ -1,0 +1,93 @@
+# The backlog of an outage, and the cost of refusals
+
+This continues [flow-closed-loop.md](flow-closed-loop.md#after-an-outage-open). The aims: after a crash at 95% of the capacity, failures end within 10 s of `/ready`. At half, no call fails. At three times the capacity, 90% of it is executed.
+
+One voter has `large-app.json` at scale 0.003 in 512 MiB, and four have 0.001 in 256 MiB each. The files are in tmpfs, so a cache miss costs only CPU time. One generator sends writes with `--samples 0`, and a patch of it
+counts the outcomes by time. "Idle" runs had one vCPU for each voter on an otherwise idle AMD EPYC guest. The others shared three vCPUs of a guest at a load of 20 to 90, and take their capacity from `write_cost`.
+
+## At half of the capacity, the queue was not the cause
+
+My guess was the order of the signature checks. A trace of the blocks showed every write proposed in time, and a profile 7% for signatures. The causes were elsewhere:
+
+| Cause | Failed calls with it |
+|---|--:|
+| [The client's retry waited for its budget](bugs/writes-waited-for-the-retry-budget.md) | 495; 185; 517; 0 |
+| [The admission refused the burst of retries](bugs/bursts-of-writes-were-refused.md), in one run without the first | 83 |
+| Neither, in eight runs with one voter or four, of which four were idle | 0 |
+
+The first probably also explains the single requests that timed out with option C. The signature queue keeps its order.
+
+## The rule
+
+| Option | Result |
+|---|---|
+| The credit, with the fixed client | At 95%, 5,147 calls failed, the last 36.5 s after `/ready` |
+| No decay and no other rule | At 95%, no call failed in 60 s, but every write took over 8 s throughout. In the model, failures last 13 s at 95% and 19 s at 87% |
+| Refuse the backlog once the mean rate since the outage predicts its end after second 10, from 1.5 s on | In the model, 0.5 with a cold cache fails 826 to 882 calls, with four variants of the estimate |
+| Refuse on arrival | Not built again. By calculation its refusals last until the kept backlog has drained, about second 10, and they close the gate for the requests of queued writes |
+| One check at 5.5 s, of 5 s at the recent rate | The last real failure came at 9.9 s. The model's 0.5 with a cold cache passes only if a hedge costs 0.05 of a write, not 0.1 |
+| At 5 s, of 5 s | That case fails 573 calls |
+| At 5 s, of 5.5 s | It passes. A cache that halves the capacity for 15 s is refused at half of the load |
+| **At 5 s, of 6 s** | Passes both |
+
+So the credit's decay is gone, but the addition to the wait remains, and the check has two constants. For its first seconds a cold half load and a warm full one are the same, so no rule on arrival can separate them.
+
+The rule needs cheap hedges, which bring each write about four times. So the intake now skips the checks of a write that another request holds, and the model charges such a hedge 0.05 of a write, not 0.3.
+That 0.05 is an estimate: all of the intake but the signatures takes 2.8% of the baseline's profile. The change's own gain on real processes was not measured.
+
+Idle runs, with the new client on both sides. The capacity is about 3,700 writes/s, and a kill for 5 s is an outage of 7.7 s for one voter and 6 to 7 s for four. A cell has the failed calls, and the time of the last after `/ready`:
+
+| | 39b53940 | Now |
+|---|--:|--:|
+| One voter, 95% | 52,081; 12.7 s. 53,320; 13.2 s | 33,744; 9.4 s. 29,311; 9.6 s |
+| Four voters, 95% | 26,765; 12.6 s. 22,326; 21.6 s | 25,858; 9.2 s. 22,382; **11.3 s** |
+| Either at 50%, four runs | 0 | 0 |
+
+With a `write_cost` of 1 ms, one voter at 95% ended its failures at 9.0, 9.2, 9.4 and **10.6 s**. Four with 2 ms kept their backlog, and failed no call in 40 s.
+
+**What remains.** The SDKs retry for 4 s after the check, so there is no margin to the 10 s. A backlog below the limit is kept, and is refused late if it grows. And the check can fail calls that a steady
+machine would have served, as the second option shows.
+
+## Three times the capacity
+
+With a `write_cost` of 2 ms, which allows under 500 writes/s, four voters that got 1,500 executed 449, 465, 478 and 470 at intervals of 20, 100, 300 and 500 ms.
+
+With the processor as the limit they missed the 90%. Idle runs, at 15,000 and at 11,856 writes/s. The capacity is what a second run executed at 1.15 times the rate of the first:
+
+| Interval | Executed | Capacity | Share | Forwarded for each executed write |
+|---|--:|--:|--:|--:|
+| 20 ms | 3,013; 3,133 | 3,411; 3,371 | 88%; 93% | 3.1; 1.7 |
+| 100 ms | 3,223; 3,165 | 3,705; 3,652 | 87%; 87% | 2.2; 2.4 |
+| 200 ms | 3,203; 3,250 | 3,659; 3,751 | 88%; 87% | 2.6; 2.1 |
+| 350 ms | 3,415; 3,118 | 3,647; 3,586 | 94%; 87% | 2.7; 3.1 |
+| 500 ms | 3,145; 3,247 | 3,614; 3,645 | 87%; 89% | 3.4; 2.7 |
+
+The gates leaked. I first suspected their probes. The larger cause is that a limit ended after 1 s without a request, while an SDK avoids a replica that has refused it for up to 3.2 s.
+The table has the forwarded writes for each executed one, with `write_cost`, side by side:
+
+| Option | 100 ms | 500 ms |
+|---|--:|--:|
+| Before, three runs | 2.5; 2.0; 1.9 | 2.8; 3.1; 3.2 |
+| A probe each 1.5 s | 2.1 | 2.9 |
+| A limit of 4 s | 1.5 | 2.2 |
+| That, and a probe only 1.5 s after the last admission or result | 1.3 | 1.8 |
+| **A limit ends 1 s after an admission, or after 4 s without one** | 1.5 | 1.9 |
+
+The chosen rule ends a limit as soon as before under steady traffic. With four voters on one busy vCPU, it executed 615 and 553 writes/s against 421 and 578, which is within that machine's noise. The rarer probes
+on top of it gave 587 and 530 against 571 and 540, so I left them. **The idle runs were not repeated, so the 90% are not shown with the processor as the limit.**
+
+**One voter's refusals are cheap already.** In the baseline's profile at 40,000 writes/s, receiving and decoding all requests takes 0.75% and the gate 0.05%. The intake, the signatures and the queue take 6% for all forwarded writes,
+so at 1.25 for each executed one, those that the leader refuses cost about 1.2%. I changed nothing there.
+
+## The forwarder's window
+
+Idle runs of four voters on three vCPUs each, with `social.json` at scale 0.01. All requests go to one follower, and both versions ran at once, twice:
+
+| | 39b53940 | Now |
+|---|--:|--:|
+| 20,000 writes/s: median; p99, ms | 138; 247. 143; 291 | 139; 289. 138; 266 |
+| CPU time of a voter, µs a write | 56; 57 | 55; 56 |
+| An import of 200,000 posts, s | 4.3; 4.3 | 4.1; 4.1 |
+| `overloaded` attempts when the leader pauses for 3 s at 10,000 writes/s | 546; 0 | 0; 0 |
+
+No call failed. A follower with 340 writes/s sends 90 KB a second, so it stays within the least window unless the leader is silent for 2 s. That is computed, not run.
