@@ -219,7 +219,7 @@ func (s *source) loadLeaves(loads []leafLoad) error {
 
 // getBatchLength returns how many of loads share a buffer, which is held until all of them are decoded.
 func getBatchLength(loads []leafLoad) int {
-	const targetBatchBytes = 128 << 10 // With their padding, the reads then fit in one buffer of huge pages.
+	const targetBatchBytes = 320 << 10 // With their padding, the reads then fit in one buffer of huge pages.
 	totalBytes := 1
 	for _, load := range loads {
 		totalBytes += load.location.GetLength()
