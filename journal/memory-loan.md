@@ -4,6 +4,8 @@
 
 Twice the `memory` gave 1.3 to 1.6 times the writes, and only about a third of it held leaves. The question was which of the other bytes could.
 
+**None was gained.** A loan of the idle shares was built, and removed again. What stays is [a better charge for whole leaves](pruned-fragments.md#the-memory-that-a-whole-leaf-pays-for), which saves 6% of the reads, and two mutexes that spin.
+
 ## Method
 
 *The replay* is that of [pruned-fragments.md](pruned-fragments.md#method), with `DIST=0.1`, three retained snapshots, a checkpoint every 50 blocks, and 360,000 writes, which are like three minutes of the baseline.
@@ -27,50 +29,42 @@ The replay after 600,000 writes, times ten, with what is outside the cache from 
 
 Reads fall with about the square root of the leaves' memory, so 100 MiB are worth 7%.
 
-## Design
+## The loan
 
-The shares outside the cache are sized for floods. With 128 GB they are 12 GB, most of it for connections. A smaller share would let a flood exceed `memory` for as long as it lasts, so the cache borrows what is idle and returns it.
+The shares outside the cache are sized for floods. With 128 GB they are 12 GB, most of it for connections. A smaller share would let a flood exceed `memory` for as long as it lasts, so the cache borrowed what was idle, and returned it.
+[memory-loan.patch](prototypes/memory-loan.patch) has the last version, with its tests, and applies to the commit that added it.
 
-| Question | Chosen | Rejected, and why |
+| Question | Built | Rejected, and why |
 |---|---|---|
 | Memory that can be returned | An arena of its own, for the fragments that loads and the evictor make | The ordinary chunks, each of which keeps some delta or stub. Releasing free pages in those: a delta pins nearly each page (on paper). A second cache of paths that can be dropped at once: it would need its own policy, and I estimated half the gain |
 | Emptying it | The evictor frees as much by its usual policy, and a pass over the cached leaves copies the remaining fragments | Evicting every leaf with a recalled block. That takes the busy ones too, and never gets one that each commit changes |
-| The offer | The shares of the Go heap and of the transfers, less their greatest need of the last 30 to 60 s. The cache takes seven eighths of that | The present need, whose variation would recall memory at each collection |
-| A flood of transfers | It waits for the recall, for at most 3 s. A quarter of that share is never lent | No wait: the peak below |
-| A flood of connections | It can exceed `memory` until the recall ends | Delaying `accept`, which would delay honest clients too, and not stop connections that are already open |
+| The offer | The least idle memory of the last 30 to 60 s, of which the cache takes seven eighths | The present value, whose variation would recall memory at each collection |
 
-## Results
-
-| | Before | With the loan |
-|---|--:|--:|
-| The replay, with a cache of 170 MiB and an offer of 23 | 2.98 | 2.59 |
-| The small replica: borrowed MiB | | 124 to 144 |
-| Its resident MiB | 1,095 | 1,180 |
-| Its collections a second | 0.9 | 1.2 |
-
+**The memory comes back too slowly for a flood.** Only commits free it. That took 1.2 s without writes, 1 to 3 s under overload, and does not happen without a quorum.
 The flood is 72 stalled uploads of 4 MiB and 4,500 connections with stalled bodies of 8 KB, all at once, beside the overload of writes.
 
-| The small replica in that flood | Peak resident, MiB | Above 1,220 | Read p99 of the run, s |
-|---|--:|--:|--:|
-| No loan | 1,191 | Never | 2.8 |
-| The first version | 1,358 | 2 s | 6.2 |
-| **Transfers wait for the recall** | 1,254 | 2 s | 7.0 |
-
-The recall took 3 s on those processors. In the first version commits waited for the evictor, whose memory only a commit frees. They now ignore the excess that a recall causes.
-
-**A replica without writes** returned the loan 1.2 s after the same flood began, with a peak of 1,181 MiB. Its window would keep the last copied blocks for a minute, and with them nearly every chunk (on paper),
-so each snapshot counts the chunks that are overdue as superseded.
-
-### Other workloads
-
-The replay of 60,000 writes, with 4 million documents and a cache of 160 MiB. *After* has an offer of 23 MiB, and [the new charge](pruned-fragments.md#the-memory-that-a-whole-leaf-pays-for) of whole leaves.
-
-| Reads a write | Before | After |
+| The small replica, with `memory` of 1,220 MiB | Borrowed MiB | Peak resident MiB in the flood |
 |---|--:|--:|
-| `many-profile-edits` | 6.04 | 5.05 |
+| No loan | | 1,191 |
+| 1. All that the Go heap and the transfers leave idle | 164 | **1,358** |
+| 2. Transfers wait for the recall for up to 3 s, and commits do not wait for its evictions (cd0a6e66) | 124 to 144 | **1,254** |
+| 3. Only three quarters of the connections' share, and `max_connections` falls by what the cache holds (4b3425c1) | 49 | 1,145 |
+| That with half the documents, no quorum and so no writes | | 1,139. It kept 1,656 connections, against 4,519 without a loan |
+
+`BenchmarkBlocksAtTheWorkLimit`, with 1,024 MiB, peaked at 992, 1,019 and 989 MiB without an offer, and at 1,005, 1,014 and **1,037** with version 3. Nothing withholds memory from a block.
+
+| Reads a write in the replay | Before | With a loan of 20 MiB |
+|---|--:|--:|
+| `large-app`, the schema of 664d71fe, a cache of 170 MiB | 2.98 | 2.59 |
+| `many-profile-edits`; this and the next have 60,000 writes and 160 MiB, and include [the new charge](pruned-fragments.md#the-memory-that-a-whole-leaf-pays-for) of whole leaves | 6.04 | 5.05 |
 | `many-quotes` | 4.06 | 3.52 |
 | `old-deletions` | 5.13 | 4.61 |
 | `old-likes` | 5.20 | 5.12 |
+
+**Why it was removed.** That loan is the size of versions 1 and 2, which break the bound. Version 3 can lend the baseline at most 98 MiB, or 7% of its reads. On 16 machines, 27% fewer reads relieved the stages by only 8%, so it is worth 2 to 3% of the capacity.
+For that it needs a second controller, moves blocks beside readers that take no lock, and leaves a quarter of `max_connections` to a sudden crowd or a cluster without a quorum.
+
+**No share can go to the cache for good.** Without a loan, the flood came within 29 MiB of `memory` and the heaviest blocks within 5.
 
 ## The mutexes of the heap and of the leaf table
 

@@ -164,11 +164,3 @@ func addWindowStatus(status *api.Status, current *windowState) {
 		}
 	}
 }
-
-// SetLoanLimit is that of the open store. It returns 0 while there is none.
-func (r *Replica) SetLoanLimit(offeredBytes int64) (borrowedBytes int64) {
-	if p := r.pipeline.Load(); p != nil {
-		return p.store.SetLoanLimit(offeredBytes)
-	}
-	return 0
-}

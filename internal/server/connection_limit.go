@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"math"
 	"net/netip"
-	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
 const (
@@ -29,8 +26,6 @@ type connectionLimit struct {
 	// maxCount limits the weights, which stand for memory, and maxSocketCount the file descriptors.
 	maxCount, maxSocketCount int
 	getQueuedReadCount       func() int
-	// withheldCount is the part of maxCount whose memory the cache has borrowed.
-	withheldCount atomic.Int64
 	// excessCount connections have arrived beyond the limit in the second before excessEnd.
 	excessCount int
 	excessEnd   time.Time
@@ -46,26 +41,12 @@ func newConnectionLimit(connections *connectionSet, maxCount int, getQueuedReadC
 	return l
 }
 
-// withholdBytes lowers the limit by the connections that withheldBytes would hold, and returns the memory of the open ones.
-func (l *connectionLimit) withholdBytes(withheldBytes int64) (usedBytes int64) {
-	l.withheldCount.Store(withheldBytes / config.ConnectionBytes)
-	return int64(l.connections.getCount()) * config.ConnectionBytes
-}
-
-// getMaxWeight returns the present limit of the weights.
-func (l *connectionLimit) getMaxWeight() int { return l.maxCount - int(l.withheldCount.Load()) }
-
-// getMaxWaiterCount leaves other requests a part of a lowered limit. The waiters may take more than half, so that they raise it.
-func (l *connectionLimit) getMaxWaiterCount() int {
-	return min(l.maxSocketCount/waiterConnectionDivisor, l.getMaxWeight()*3/4)
-}
-
 // isFull reports whether no connection should be accepted, from any client.
 func (l *connectionLimit) isFull() bool {
 	queuedReadCount, s := l.getQueuedReadCount(), l.connections
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isAtLimit := s.open.weight >= l.getMaxWeight() || s.open.socketCount >= l.maxSocketCount
+	isAtLimit := s.open.weight >= l.maxCount || s.open.socketCount >= l.maxSocketCount
 	isOverloaded := isAtLimit && queuedReadCount > len(s.connections)/overloadShareDivisor
 	return l.hasTooManyEvictions() || isOverloaded && l.excessCount >= overloadAcceptCount*countProcessors() && time.Now().Before(l.excessEnd)
 }
@@ -73,7 +54,7 @@ func (l *connectionLimit) isFull() bool {
 // hasTooManyEvictions needs the mutex of the connections.
 func (l *connectionLimit) hasTooManyEvictions() bool {
 	open := l.connections.open
-	return open.weight > l.getMaxWeight()+l.maxCount/evictedShareDivisor || open.socketCount > l.maxSocketCount+l.maxSocketCount/evictedShareDivisor
+	return open.weight > l.maxCount+l.maxCount/evictedShareDivisor || open.socketCount > l.maxSocketCount+l.maxSocketCount/evictedShareDivisor
 }
 
 // admit reports whether client may add a TCP connection. At the limit, it may if it evicts others.
@@ -94,7 +75,7 @@ func (l *connectionLimit) makeRoom(now time.Time, client netip.Prefix, maxSocket
 		return false
 	}
 	lacksSocket := func() bool { return s.open.socketCount-s.evicted.socketCount >= maxSocketCount }
-	lacksRoom := func() bool { return lacksSocket() || s.open.weight-s.evicted.weight >= l.getMaxWeight() }
+	lacksRoom := func() bool { return lacksSocket() || s.open.weight-s.evicted.weight >= l.maxCount }
 	if !lacksRoom() {
 		return true
 	}

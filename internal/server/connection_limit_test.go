@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/clientaddress"
-	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
 // openConnection describes a connection of address that has waited for its client, or is busy if wait is 0.
@@ -127,20 +126,6 @@ func TestOverdueRequestIsReplacedBeforeAConnectionOfTheLargestClient(t *testing.
 		limit.admit(now, parseClient("192.0.2.3"))
 		if index := slices.IndexFunc(connections, func(c *connection) bool { return c.isEvicted }); index != expectedIndex {
 			t.Errorf("beside a request that has been queued for %s, connection %d is evicted, expected %d", queueTime, index, expectedIndex)
-		}
-	}
-}
-
-func TestConnectionsCannotTakeTheMemoryThatTheCacheHasBorrowed(t *testing.T) {
-	const address = "192.0.2.1"
-	now := time.Now()
-	limit, _ := newReachedLimit(t, now, []openConnection{{address, 0}, {address, 0}})
-	limit.maxCount, limit.maxSocketCount = 8, 8
-	for withheldCount, expected := range map[int64]bool{0: true, 5: true, 6: false} {
-		usedBytes := limit.withholdBytes(withheldCount * config.ConnectionBytes)
-		isAdmitted, isStreamAdmitted := limit.admit(now, parseClient(address)), limit.admitStream(now, parseClient(address))
-		if isAdmitted != expected || isStreamAdmitted != expected || usedBytes != 2*config.ConnectionBytes {
-			t.Errorf("with %d of 8 withheld, admissions are %v and %v and %d bytes used, expected %v and two connections", withheldCount, isAdmitted, isStreamAdmitted, usedBytes, expected)
 		}
 	}
 }

@@ -57,6 +57,7 @@ func Run(ctx context.Context, options Options) error {
 	replicaConfig.LostVoters = options.LostVoters
 	logger := options.Logger.With("replica", replicaConfig.Index)
 	configureScheduler()
+	configureGarbageCollector(ctx, replicaConfig.Settings)
 
 	certificate, err := loadTLSCertificate(directory, replicaConfig.Settings)
 	if err != nil {
@@ -91,9 +92,7 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	logger.Info("listening", "client", replicaConfig.ClientListen, "peer", replicaConfig.PeerListen, "admin", replicaConfig.AdminListen, "memory", replicaConfig.Memory.String())
-	s := newServer(served, replicaConfig.Settings, logger, metrics, polled)
-	s.configureGarbageCollector(ctx)
-	return s.run(ctx, clients, adminListener)
+	return newServer(served, replicaConfig.Settings, logger, metrics, polled).run(ctx, clients, adminListener)
 }
 
 // configureScheduler gives a single core several threads, unless the environment says otherwise. With one, each
@@ -107,16 +106,11 @@ func configureScheduler() {
 }
 
 // configureGarbageCollector leaves alone what the environment sets.
-func (s *server) configureGarbageCollector(ctx context.Context) {
-	memory := int64(s.settings.Memory)
+func configureGarbageCollector(ctx context.Context, settings config.Settings) {
+	memory := int64(settings.Memory)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The Go runtime counts neither the cache nor the large responses.
-		lender := heap.Lender{
-			HeapBytes:               memory - s.settings.GetCacheBytes() - s.settings.GetTransferBytes() - min(memory/16, unmanagedBytes),
-			ConnectionBytes:         int64(s.settings.MaxConnections) * config.ConnectionBytes,
-			WithholdConnectionBytes: s.limit.withholdBytes, SetLoanLimit: s.replica.SetLoanLimit,
-		}
-		go lender.Run(ctx)
+		go heap.LimitMemory(ctx, memory-settings.GetCacheBytes()-settings.GetTransferBytes()-min(memory/16, unmanagedBytes))
 	}
 	if os.Getenv("GOGC") == "" {
 		go heap.LimitHeadroom(ctx, max(memory/headroomMemoryDivisor, minHeadroomBytes))

@@ -63,7 +63,7 @@ func (s *server) parkWaiter(r *request) error {
 			s.finishRequest(r, cause)
 		}()
 	}
-	if err := s.replica.GetWaiters().Add(time.Now(), waiter, s.limit.getMaxWaiterCount()); err != nil {
+	if err := s.replica.GetWaiters().Add(time.Now(), waiter, s.limit.maxSocketCount/waiterConnectionDivisor); err != nil {
 		r.connection.worker = current
 		return api.Refusef(api.Overloaded, "%v", err)
 	}

@@ -100,7 +100,7 @@ func (s Settings) GetPeerBufferBytes() int { return int(min(s.Memory/12, 64<<20)
 func (s Settings) GetKeyCacheBytes() int64 { return int64(min(s.Memory/128, 256<<20)) }
 
 // GetCacheBytes returns the share of Memory for the store's trees. It needs the defaults. Garbage uses the
-// share of the client API while that is idle, and the trees borrow a part of it; see heap.Lender.
+// share of the client API while that is idle, and the collector runs more often when it is not.
 func (s Settings) GetCacheBytes() int64 {
 	// The base is for the buffers of a few blocks, goroutine stacks and the runtime.
 	baseBytes := min(s.Memory*3/8, 96<<20+s.Memory/12, 256<<20)

@@ -22,6 +22,13 @@ func LimitHeadroom(ctx context.Context, headroomBytes int64) {
 	pollUsage(ctx, func(current usage) int { return getGarbagePercent(current.liveBytes, headroomBytes) }, debug.SetGCPercent)
 }
 
+// LimitMemory sets the runtime's memory limit to limitBytes, until ctx ends. It raises the limit while
+// the live data leaves too little of it, because collections would then run without pause
+// and free nothing.
+func LimitMemory(ctx context.Context, limitBytes int64) {
+	pollUsage(ctx, func(current usage) int64 { return max(limitBytes, getMinLimitBytes(current)) }, debug.SetMemoryLimit)
+}
+
 // usage describes the memory that the runtime counts toward its limit, without the garbage.
 type usage struct {
 	// overheadBytes is for stacks, metadata and the unused parts of spans. It grows with the goroutines.

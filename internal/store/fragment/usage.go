@@ -42,13 +42,6 @@ func (u *usage) initializeUsage(usedItems, knownItems uint64) {
 	*(*[2]uint64)(unsafe.Pointer(u)) = [2]uint64{usedItems, knownItems}
 }
 
-// Clone returns a copy of f, with its marks.
-func (f *Fragment) Clone(allocator node.Allocator) *Fragment {
-	clone := (*Fragment)(allocator.Allocate(f.GetAllocatedBytes()))
-	copy(unsafe.Slice((*byte)(unsafe.Pointer(clone)), f.byteCount), f.getBlock())
-	return clone
-}
-
 // getMarkedItems returns the entries whose paths Prune keeps.
 func (f *Fragment) getMarkedItems() uint64 {
 	if used := f.usedItems.Load(); used != scannedItems {

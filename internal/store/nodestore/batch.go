@@ -246,8 +246,7 @@ func (s *Store) publish(base *Snapshot, trees []*BatchTree) *Snapshot {
 	next := newSnapshot(s, states)
 	retiredBytes := s.recycler.supersede(base)
 	next.version = base.version + 1
-	// A few blocks of an old snapshot can keep a whole recalled loan.
-	next.supersededBytes = base.supersededBytes + retiredBytes + s.cache.memory.GetOverdueBytes()
+	next.supersededBytes = base.supersededBytes + retiredBytes
 	s.latest.Store(next)
 	s.raiseLeafLimit()
 	s.cleaner.wakeIfDue()

@@ -10,8 +10,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
 )
 
-// cache divides Options.CacheBytes, and what Store.SetLoanLimit adds for leaves.
-// The latest trees may take the target. The rest, the reserve, is for the blocks that wait for
+// cache divides Options.CacheBytes. The latest trees may take the target. The rest, the reserve, is for the blocks that wait for
 // old snapshots, and for free blocks.
 type cache struct {
 	memory     *nodetrie.Memory
@@ -37,8 +36,6 @@ type cache struct {
 	isComplete atomic.Bool
 	// wakeEvictor is sent when the latest trees exceed the target.
 	wakeEvictor engine.Signal
-	// wakeRelocator is sent when borrowed memory is recalled.
-	wakeRelocator engine.Signal
 }
 
 func (c *cache) initialize(limitBytes int64) {
@@ -46,7 +43,6 @@ func (c *cache) initialize(limitBytes int64) {
 	c.limitBytes = limitBytes
 	c.leaves.treeIndexes = map[treeKey]uint32{}
 	c.wakeEvictor = engine.NewSignal()
-	c.wakeRelocator = engine.NewSignal()
 	c.turnoverBytes.Store(limitBytes / 8) // A replica may start under load.
 	c.commitTime = time.Now()
 }
@@ -54,20 +50,13 @@ func (c *cache) initialize(limitBytes int64) {
 // getResidentBytes returns the size of the latest trees, and of what a running commit has made.
 func (c *cache) getResidentBytes() int64 { return c.memory.GetUsedBytes() - c.retiredBytes.Load() }
 
-// getMaxOwnBytes returns the limit of the blocks that are not borrowed. Memory joins its free blocks once they are a sixteenth of it.
-func (c *cache) getMaxOwnBytes() int64 { return c.limitBytes - c.limitBytes/16 }
-
-// getMaxUsedBytes returns the limit of all blocks.
-func (c *cache) getMaxUsedBytes() int64 { return c.getMaxOwnBytes() + c.memory.GetBorrowedBytes() }
-
-// getTotalLimitBytes is getMaxUsedBytes with the memory that is meant to be free.
-func (c *cache) getTotalLimitBytes() int64 { return c.limitBytes + c.memory.GetBorrowedBytes() }
+// getMaxUsedBytes returns the limit of all blocks. Memory joins its free blocks once they are a sixteenth of it.
+func (c *cache) getMaxUsedBytes() int64 { return c.limitBytes - c.limitBytes/16 }
 
 // getTargetBytes returns the size above which leaves are evicted. It is above that of the indexes, which cannot be evicted,
 // without the deltas that the evictor can merge.
 func (c *cache) getTargetBytes() int64 {
-	ownBytes := max(c.getMaxOwnBytes()-c.getReserveBytes(), c.indexBytes.Load()-max(c.getExcessDeltaBytes(), 0)+c.limitBytes/64)
-	return ownBytes + max(c.memory.GetBorrowedBytes()-c.memory.GetRecalledBytes(), 0)
+	return max(c.getMaxUsedBytes()-c.getReserveBytes(), c.indexBytes.Load()-max(c.getExcessDeltaBytes(), 0)+c.limitBytes/64)
 }
 
 // getExcessBytes returns the size of the leaves that should be evicted, or at most 0.
@@ -76,7 +65,7 @@ func (c *cache) getExcessBytes() int64 { return c.getResidentBytes() - c.getTarg
 // getExcessDeltaBytes returns the size of the deltas that should be merged, or at most 0. Deltas stay in memory with their stubs, so
 // once they take a third of what the indexes leave of the cache, they are worth a read and a write each.
 func (c *cache) getExcessDeltaBytes() int64 {
-	return c.deltaBytes.Load() - max((c.getMaxOwnBytes()-c.getBaseIndexBytes())/3, c.limitBytes/16)
+	return c.deltaBytes.Load() - max((c.getMaxUsedBytes()-c.getBaseIndexBytes())/3, c.limitBytes/16)
 }
 
 // getBaseIndexBytes returns the size of the latest indexes without their deltas.
@@ -180,8 +169,7 @@ func (s *Store) IsFull(base *Snapshot) bool {
 	}
 	isDelayed := s.recycler.recycleExpired(base.version)
 	s.cache.evictIfNeeded()
-	// The excess of a recall is no cause: only commits free what the evictor takes for it.
-	return !s.CanFitCommit() && (isDelayed || s.cache.getExcessBytes() > s.cache.memory.GetRecalledBytes() && s.cache.leaves.hasLeaf())
+	return !s.CanFitCommit() && (isDelayed || s.cache.getExcessBytes() > 0 && s.cache.leaves.hasLeaf())
 }
 
 // ExpectCommits declares that the caller keeps committing. That changes nothing in this engine, whose cleaner caches

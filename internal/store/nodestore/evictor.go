@@ -35,7 +35,7 @@ type evictor struct {
 
 func (e *evictor) initialize(store *Store) {
 	e.store = store
-	e.allocator.Heap, e.allocator.MayBorrow = store.cache.memory, true
+	e.allocator.Heap = store.cache.memory
 	e.builder.Allocator = &e.allocator
 }
 
@@ -51,7 +51,6 @@ func (e *evictor) getUnselectedBytes() int64 {
 func (e *evictor) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { e.runWorker(ctx) })
-	workers.Go(func() { e.store.runRelocator(ctx) })
 	e.runWorker(ctx)
 	workers.Wait()
 }

@@ -34,7 +34,7 @@ func (r *leafReader) release() {
 	r.records.Trim()
 	r.releaseDecoder()
 	r.builder.Allocator = nil
-	r.allocator.Heap, r.allocator.MayBorrow = nil, false
+	r.allocator.Heap = nil
 	leafReaders.Put(r)
 }
 

@@ -30,9 +30,6 @@ type leafTable struct {
 	idleTickCount int32
 	trees         []treeKey
 	treeIndexes   map[treeKey]uint32
-	// While tracksListings, listedIndexes has the slots that got a stub or a leaf since the last takeListedStubs.
-	tracksListings bool
-	listedIndexes  []uint32
 }
 
 type leafSlot struct {
@@ -97,9 +94,6 @@ func (t *leafTable) listLocked(treeIndex uint32, stub *node.Stub) {
 		}
 		t.slots[index] = leafSlot{stub: stub.GetReference(), treeIndex: treeIndex}
 		stub.CacheSlot = index + 1
-	}
-	if t.tracksListings {
-		t.listedIndexes = append(t.listedIndexes, stub.CacheSlot-1)
 	}
 	t.scheduleLocked(stub)
 }
@@ -215,40 +209,6 @@ func (t *leafTable) appendDueLocked(group []dueLeaf) []dueLeaf {
 	t.hand = hand
 	t.idleTickCount = idleTickCount
 	return group
-}
-
-// trackListings starts or ends the recording of slots for takeListedStubs.
-func (t *leafTable) trackListings(isEnabled bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.tracksListings, t.listedIndexes = isEnabled, nil
-}
-
-// takeListedStubs returns the stubs that are now at slotIndexes or at t.listedIndexes, some of them twice.
-func (t *leafTable) takeListedStubs(slotIndexes []uint32) (stubs []*node.Stub) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, index := range append(t.listedIndexes, slotIndexes...) {
-		if stub := t.slots[index].stub; stub != 0 {
-			stubs = append(stubs, stub.GetStub())
-		}
-	}
-	t.listedIndexes = t.listedIndexes[:0]
-	return stubs
-}
-
-// copyStubs sets group to the stubs of the slots from start on, or nil for a free one, and reports whether no slot follows.
-func (t *leafTable) copyStubs(group []*node.Stub, start uint32) (isLast bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	clear(group)
-	for index, slot := range t.slots[start:min(int(start)+len(group), len(t.slots))] {
-		if slot.stub != 0 {
-			slab.PrefetchRange(slab.Address(slot.stub), 2*node.InnerBytes)
-			group[index] = slot.stub.GetStub()
-		}
-	}
-	return int(start)+len(group) >= len(t.slots)
 }
 
 // hasLeaf reports whether the evictor has anything to evict. The late loads of orphans count as resident too, and only commits free those.

@@ -122,7 +122,7 @@ func (s *source) getMaxUsedBytes() int64 {
 	case s.purpose == commitRead || s.purpose == sliceRead:
 		return math.MaxInt64
 	case s.purpose == executionRead || s.purpose == prefetchRead:
-		return cache.getTotalLimitBytes()
+		return cache.limitBytes
 	default:
 		return cache.getMaxUsedBytes()
 	}
@@ -173,7 +173,7 @@ func (s *source) LoadPaths(stubs []*node.Stub, keys [][]byte, subtrees, pruned [
 	}
 	if s.purpose == commitRead && len(loads) > 0 {
 		byteCount := 2 * estimateLoadBytes(loads)
-		if !store.cache.reserveLoad(byteCount, store.cache.getTotalLimitBytes()) {
+		if !store.cache.reserveLoad(byteCount, store.cache.limitBytes) {
 			return errCacheFull
 		}
 		s.reservedBytes += byteCount
@@ -275,7 +275,6 @@ func (s *source) loadBatch(loads []leafLoad) error {
 		return err
 	}
 	reader.allocator.Heap = store.cache.memory
-	reader.allocator.MayBorrow = store.cache.shouldBorrow()
 	builder.Allocator = &reader.allocator
 	defer reader.allocator.ReturnSpareBlocks()
 	listed := make([]*node.Stub, 0, segment.MaxBatchLength)

@@ -118,31 +118,7 @@ func (s *stressedStore) runEvictorStep(t *testing.T, g generator) {
 
 // TestConcurrentUseOfPrunedLeaves runs commits and proofs of pruned leaves beside pruning, eviction, cleaning, merges, purges and checkpoints
 // that outlast their snapshots. Freed memory is poisoned. Proofs and checkpoints must equal the reference, and no memory may leak.
-func TestConcurrentUseOfPrunedLeaves(t *testing.T) { runStress(t, nil) }
-
-// TestConcurrentUseOfALoan also keeps lending memory and recalling it.
-func TestConcurrentUseOfALoan(t *testing.T) {
-	var recallCount atomic.Int64
-	t.Cleanup(func() {
-		if t.Logf("recallCount is %d", recallCount.Load()); recallCount.Load() == 0 {
-			t.Error("expected a recall of a block in use")
-		}
-	})
-	runStress(t, func(s *stressedStore) {
-		switch {
-		case s.cache.memory.GetRecalledBytes() > 0:
-			s.cache.wakeRelocator.Send()
-		case s.cache.memory.GetBorrowedBytes() > 20<<10:
-			s.SetLoanLimit(0)
-			recallCount.Add(1)
-		default:
-			s.SetLoanLimit(1 << 30)
-		}
-	})
-}
-
-// runStress calls beforeCommit, unless nil, before each commit.
-func runStress(t *testing.T, beforeCommit func(*stressedStore)) {
+func TestConcurrentUseOfPrunedLeaves(t *testing.T) {
 	const commitCount, minEventCount, maxCommitCount = 400, 20, 50_000
 	runSeeds(t, *stressSeedCount, func(t *testing.T, g generator) {
 		options, expected := newSmallOptions(), g.DrawModel(900)
@@ -182,9 +158,6 @@ func runStress(t *testing.T, beforeCommit func(*stressedStore)) {
 		for count := 0; ctx.Err() == nil && (count < commitCount || !hasEnoughEvents()); count++ {
 			if count == maxCommitCount {
 				t.Fatalf("prunedChangeCount is %d and heldCommitCount %d, expected at least %d", s.prunedChangeCount.Load(), s.heldCommitCount.Load(), minEventCount)
-			}
-			if beforeCommit != nil {
-				beforeCommit(s)
 			}
 			if s.commitHotKeys(t, g); count == commitCount/2 {
 				s.purgeSecret(ctx, t, g)

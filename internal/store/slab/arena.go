@@ -163,27 +163,6 @@ func (s *lineSet) findNext(start int, skipped uint64) int {
 	return chunkLineCount
 }
 
-// removeFreeExtents passes each free extent whose start isSelected to visit. It leaves freeLineCount as it is.
-func (a *arena) removeFreeExtents(isSelected func(start Address) bool, visit func(start Address, lineCount int)) {
-	for lineCount, stack := range &a.stacks {
-		kept := stack[:0]
-		for _, start := range stack {
-			if isSelected(start) {
-				visit(start, lineCount)
-			} else {
-				kept = append(kept, start)
-			}
-		}
-		a.stacks[lineCount] = kept
-	}
-	a.runs = slices.DeleteFunc(a.runs, func(run Extent) bool {
-		if isSelected(run.GetStart()) {
-			visit(run.GetStart(), run.countLines())
-		}
-		return isSelected(run.GetStart())
-	})
-}
-
 // coalesce joins the adjacent free extents of the next stripe. It removes the chunks that are wholly free from a, and returns them.
 func (a *arena) coalesce() (freeChunks []Address) {
 	freeLines := map[Address]*lineSet{}
@@ -201,7 +180,23 @@ func (a *arena) coalesce() (freeChunks []Address) {
 	a.stripe++
 	stripeMask := Address(a.countStripes() - 1)
 	isInStripe := func(start Address) bool { return (start/chunkBytes-a.stripe)&stripeMask == 0 }
-	a.removeFreeExtents(isInStripe, markFree)
+	for lineCount, stack := range &a.stacks {
+		kept := stack[:0]
+		for _, start := range stack {
+			if isInStripe(start) {
+				markFree(start, lineCount)
+			} else {
+				kept = append(kept, start)
+			}
+		}
+		a.stacks[lineCount] = kept
+	}
+	a.runs = slices.DeleteFunc(a.runs, func(run Extent) bool {
+		if isInStripe(run.GetStart()) {
+			markFree(run.GetStart(), run.countLines())
+		}
+		return isInStripe(run.GetStart())
+	})
 	roundLineCount := a.countLines() / coalescingDivisor
 	a.freedLineCount = max(min(a.freedLineCount, roundLineCount)-roundLineCount/a.countStripes(), 0)
 	slices.Sort(chunks) // Allocation then prefers one end of the arena, which lets the other drain.

@@ -41,13 +41,12 @@ func (e Extent) countLines() int { return int(uint16(e)) }
 // frees serves any other and no block has to move. It is safe for concurrent use. See journal/node-commit.md.
 type Heap struct {
 	limitBytes int64
-	// totalBytes is the size of all chunks and large blocks outside the loan, and usedBytes that of the allocated blocks.
+	// totalBytes is the size of all chunks and large blocks, and usedBytes that of the allocated blocks.
 	totalBytes, usedBytes atomic.Int64
 
 	// mutex guards the fields below.
 	mutex       SpinMutex
 	arenas      [2]arena
-	loan        loan
 	largeBlocks map[Address][]byte
 	mapping     *mapping
 	poisons     bool
@@ -61,7 +60,7 @@ func NewHeap(limitBytes int64) *Heap {
 }
 
 // GetTotalBytes returns the memory that h holds, free blocks included.
-func (h *Heap) GetTotalBytes() int64 { return h.totalBytes.Load() + h.loan.heldBytes.Load() }
+func (h *Heap) GetTotalBytes() int64 { return h.totalBytes.Load() }
 
 // GetUsedBytes returns the size of the allocated blocks, each rounded as by Round.
 func (h *Heap) GetUsedBytes() int64 { return h.usedBytes.Load() }
@@ -80,7 +79,7 @@ func (h *Heap) Allocate(byteCount int) unsafe.Pointer {
 		return h.allocateLarge(Round(byteCount))
 	}
 	var taken [1]Address
-	h.takeBlocks(taken[:], lineCount, false)
+	h.takeBlocks(taken[:], lineCount)
 	return taken[0].GetPointer()
 }
 
@@ -102,18 +101,15 @@ func (h *Heap) getArena(lineCount int) *arena {
 }
 
 // takeBlocks fills destination with blocks of lineCount lines.
-func (h *Heap) takeBlocks(destination []Address, lineCount int, mayBorrow bool) {
+func (h *Heap) takeBlocks(destination []Address, lineCount int) {
 	h.usedBytes.Add(int64(len(destination) * lineCount * lineBytes))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.takeBlocksLocked(destination, lineCount, mayBorrow)
+	h.takeBlocksLocked(destination, lineCount)
 }
 
 // takeBlocksLocked is takeBlocks that leaves h.usedBytes to the caller.
-func (h *Heap) takeBlocksLocked(destination []Address, lineCount int, mayBorrow bool) {
-	if mayBorrow && lineCount > maxSmallLineCount {
-		destination = h.borrowBlocksLocked(destination, lineCount)
-	}
+func (h *Heap) takeBlocksLocked(destination []Address, lineCount int) {
 	source := h.getArena(lineCount)
 	for destination = source.takeBlocks(destination, lineCount); len(destination) > 0; destination = source.takeBlocks(destination, lineCount) {
 		if source.isCoalescingDue() {
@@ -182,7 +178,7 @@ func (h *Heap) freeExtents(extents []Extent) (byteCount int64) {
 		if lineCount == 0 {
 			delete(h.largeBlocks, extent.GetStart())
 			h.addTotalLocked(-blockBytes)
-		} else if !h.loan.free(extent.GetStart(), lineCount) {
+		} else {
 			h.getArena(lineCount).free(extent.GetStart(), lineCount)
 		}
 		byteCount += int64(blockBytes)

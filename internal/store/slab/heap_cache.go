@@ -10,8 +10,6 @@ import (
 // all later ones.
 type HeapCache struct {
 	Heap *Heap
-	// MayBorrow prefers the memory of SetLoanLimit. The owner of the blocks must then free them once they are recalled.
-	MayBorrow bool
 	// Allocated has the blocks that Allocate has returned. The owner may change it.
 	Allocated []Extent
 
@@ -82,7 +80,7 @@ func (c *HeapCache) refill(spare *spareBlocks, lineCount int) {
 	keptCount := len(spare.addresses)
 	spare.addresses = slices.Grow(spare.addresses, spare.refillLength)[:keptCount+spare.refillLength]
 	copy(spare.addresses[spare.refillLength:], spare.addresses[:keptCount])
-	c.Heap.takeBlocks(spare.addresses[:spare.refillLength], lineCount, c.MayBorrow)
+	c.Heap.takeBlocks(spare.addresses[:spare.refillLength], lineCount)
 }
 
 // ReturnSpareBlocks frees the blocks that Allocate has not returned.

@@ -59,23 +59,19 @@ func (m *mapping) takeSlab(slabBytes int) (memory []byte) {
 	return memory
 }
 
-// mapRegion returns byteCount new bytes, aligned to a huge page. It panics if the process has no address space left, as make does.
-func (m *mapping) mapRegion(byteCount int) []byte {
-	region, err := unix.Mmap(-1, 0, byteCount+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("map %d bytes for trees: %v", byteCount, err))
-	}
-	m.regions = append(m.regions, region)
-	if m.usesHugePages {
-		adviseHugePages(region)
-	}
-	return region[-GetAddress(&region[0])%hugePageBytes:][:byteCount]
-}
-
+// cutSlab panics if the process has no address space left, as make does.
 func (m *mapping) cutSlab(slabBytes int) (memory []byte) {
 	const slabsPerRegion = 256
 	if len(m.unused) == 0 {
-		m.unused = m.mapRegion(slabsPerRegion * slabBytes)
+		region, err := unix.Mmap(-1, 0, slabsPerRegion*slabBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+		if err != nil {
+			panic(fmt.Sprintf("map %d bytes for trees: %v", slabsPerRegion*slabBytes, err))
+		}
+		m.regions = append(m.regions, region)
+		m.unused = region[-GetAddress(&region[0])%hugePageBytes:][:slabsPerRegion*slabBytes]
+		if m.usesHugePages {
+			adviseHugePages(region)
+		}
 	}
 	memory, m.unused = m.unused[:slabBytes:slabBytes], m.unused[slabBytes:]
 	return memory

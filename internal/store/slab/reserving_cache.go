@@ -21,7 +21,7 @@ func (c *ReservingCache) Reserve(byteCounts []int) {
 	for _, byteCount := range byteCounts {
 		if lineCount := countLines(byteCount); lineCount <= maxLineCount {
 			var taken [1]Address
-			h.takeBlocksLocked(taken[:], lineCount, c.MayBorrow)
+			h.takeBlocksLocked(taken[:], lineCount)
 			c.reserved = append(c.reserved, newExtent(taken[0], lineCount))
 			usedBytes += int64(lineCount * lineBytes)
 		}
