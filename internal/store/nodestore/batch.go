@@ -198,7 +198,10 @@ func (b *Batch) listKeys() (trees []engine.ChangedKeys) {
 func (t *BatchTree) commit(writer *nodetrie.Writer, prefetch *Prefetch) (err error) {
 	if err = t.err; err == nil && len(t.changes) > 0 {
 		if err = t.commitAtOnce(writer, prefetch); errors.Is(err, errCacheFull) {
-			t.result, err = t.base.snapshot.store.commitInSlices(t.base.snapshot, t.base.state, writer, t.changes)
+			t.result.Root, t.result.Remaining = t.base.state.getRoot(), t.changes
+		}
+		if len(t.result.Remaining) > 0 {
+			t.result, err = t.base.snapshot.store.commitInSlices(t.base.snapshot, t.treeKey, writer, t.result)
 		}
 	}
 	if err != nil {
@@ -207,7 +210,7 @@ func (t *BatchTree) commit(writer *nodetrie.Writer, prefetch *Prefetch) (err err
 	return nil
 }
 
-// commitAtOnce returns errCacheFull unless the cache has room for the leaves that it has to load.
+// commitAtOnce leaves remaining changes, or returns errCacheFull, unless the cache has room for the leaves that it has to load.
 func (t *BatchTree) commitAtOnce(writer *nodetrie.Writer, prefetch *Prefetch) error {
 	base := t.base.snapshot
 	source := &prefetchedSource{source: takeSource(base, t.treeKey, commitRead), prefetch: prefetch}

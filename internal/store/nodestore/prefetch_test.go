@@ -132,3 +132,18 @@ func TestRangeThatFailsDuringTheCommitStillLoadsOnlyPaths(t *testing.T) {
 		t.Errorf("the stub has subtree %#x and pruned leaf %#x, expected only a pruned leaf", stub.Subtree.Load(), stub.Pruned.Load())
 	}
 }
+
+func TestCommitWithoutSpaceSlicesOnlyTheChangesThatNeedALoad(t *testing.T) {
+	g := newGenerator(1)
+	store := g.openFullCache(t)
+	const pruned, uncached = 1000, 30_000
+	getNumber(t, store.Latest(), pruned)
+	store.cache.loadingBytes.Add(store.cache.limitBytes)
+	readCount := countReads(store, func() { g.putNumbers(t, store, []int{pruned, uncached}) })
+	store.cache.loadingBytes.Add(-store.cache.limitBytes)
+	if readCount != 1 || !isCached(findNumberStub(store, pruned)) || isCached(findNumberStub(store, uncached)) {
+		t.Errorf("the commit took %d reads, expected 1, for a leaf that stays uncached, and the other leaf to keep its path", readCount)
+	}
+	requireNoError(t, store.Checkpoint(store.Latest(), nil))
+	checkDisk(t, store)
+}

@@ -38,11 +38,11 @@ type slicedCommit struct {
 	ownStubs  map[*node.Stub]bool
 }
 
-// commitInSlices is nodetrie.Writer.Commit for a tree that is not empty. It reorders changes.
-func (s *Store) commitInSlices(base *Snapshot, tree *treeState, writer *nodetrie.Writer, changes []nodetrie.Change) (treeResult, error) {
-	c := &slicedCommit{store: s, base: base, tree: tree.treeKey, writer: writer, ownBlocks: map[nodetrie.Block]bool{}, ownStubs: map[*node.Stub]bool{}}
-	c.result.Root = tree.getRoot()
-	c.root.Initialize(c.result.Root.Reference)
+// commitInSlices continues the commit that has returned partial with its remaining changes, which it reorders.
+func (s *Store) commitInSlices(base *Snapshot, tree treeKey, writer *nodetrie.Writer, partial treeResult) (treeResult, error) {
+	c := &slicedCommit{store: s, base: base, tree: tree, writer: writer, ownBlocks: map[nodetrie.Block]bool{}, ownStubs: map[*node.Stub]bool{}}
+	c.addResult(partial.Result)
+	changes := partial.Remaining
 	slices.Reverse(changes) // The last change of a key is then the one that CompactFunc keeps.
 	slices.SortStableFunc(changes, func(a, b nodetrie.Change) int { return bytes.Compare(a.Key, b.Key) })
 	var deletions, puts []nodetrie.Change
@@ -175,8 +175,15 @@ func (c *slicedCommit) commitSlice(changes []nodetrie.Change) ([]*node.Stub, err
 	if err != nil {
 		return nil, err
 	}
+	c.addResult(result)
+	return result.AddedStubs, nil
+}
+
+// addResult makes result, which started from c.root, a part of c.
+func (c *slicedCommit) addResult(result nodetrie.Result) {
 	c.result.Root = result.Root
 	c.root.Initialize(result.Root.Reference)
+	c.result.Orphans = append(c.result.Orphans, result.Orphans...)
 	for _, stub := range result.RemovedStubs {
 		if c.ownStubs[stub] {
 			delete(c.ownStubs, stub)
@@ -189,7 +196,6 @@ func (c *slicedCommit) commitSlice(changes []nodetrie.Change) ([]*node.Stub, err
 	}
 	c.addOwnBlocks(result.GetAllocatedBlocks())
 	c.dropBlocks(result.Retired)
-	return result.AddedStubs, nil
 }
 
 // LoadSubtrees implements node.Source. The stubs are nearly always copies, but a slice can change which leaf a later key is beside.

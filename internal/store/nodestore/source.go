@@ -15,6 +15,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/indexlog"
 	"github.com/proofjoin/proofjoin/internal/store/node"
+	"github.com/proofjoin/proofjoin/internal/store/nodetrie"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 	"github.com/proofjoin/proofjoin/internal/store/slab"
 )
@@ -40,7 +41,7 @@ const (
 	mergeRead
 )
 
-var errCacheFull = errors.New("the cache has no space for the leaves")
+var errCacheFull = nodetrie.ErrNoSpace
 
 // source is the node.Source of one reader of one tree. It caches a leaf if it can reserve the memory, and otherwise keeps it on the
 // Go heap until release.

@@ -1,6 +1,8 @@
 package nodetrie
 
 import (
+	"errors"
+
 	"github.com/proofjoin/proofjoin/internal/store/fragment"
 	"github.com/proofjoin/proofjoin/internal/store/node"
 	"github.com/proofjoin/proofjoin/internal/store/nodehash"
@@ -52,7 +54,11 @@ func (c *commit) run(root node.Root, version uint32, source node.Source, passes 
 	c.allocator.Allocated = c.allocator.Allocated[:0]
 	defer c.allocator.ReturnSpareBlocks()
 	for _, changes := range passes {
-		if err := c.applyChanges(changes, source); err != nil {
+		if err := c.applyChanges(changes, source); errors.Is(err, ErrNoSpace) && len(passes) == 1 {
+			for _, change := range c.router.deferred.changes {
+				c.result.Remaining = append(c.result.Remaining, *change)
+			}
+		} else if err != nil {
 			c.allocator.Heap.Free(c.allocator.Allocated)
 			return Result{}, err
 		}

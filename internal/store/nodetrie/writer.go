@@ -19,6 +19,9 @@ import (
 // ErrNotPrefixFree means that a commit would leave a tree with a key that is a prefix of another.
 var ErrNotPrefixFree = errors.New("keys are not prefix-free")
 
+// ErrNoSpace is the error of a source that cannot hold the leaves of a load. The commit then usually succeeds, with Result.Remaining.
+var ErrNoSpace = errors.New("the cache has no space for the leaves")
+
 // Change sets or deletes one entry. A key has 1 to trie.MaxKeyBytes bytes. The caller has checked the limits of the parts.
 type Change struct {
 	Key   []byte
@@ -88,6 +91,8 @@ type Result struct {
 	AddedStubs, RemovedStubs []*node.Stub
 	// Orphans has the removed stubs whose pruned leaves were changed. Retired lacks a Subtree that a reader gives to one.
 	Orphans []*node.Stub
+	// Remaining has the changes that Root lacks, because the source returned ErrNoSpace for their leaves.
+	Remaining []Change
 
 	allocated []Block
 }
