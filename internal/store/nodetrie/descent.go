@@ -9,7 +9,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
-// groupLength is the number of descents in lockstep.
+// groupLength is the number of descents in lockstep. Each touches about 35 pages, which should stay in the TLB until their batch
+// is hashed. See journal/commit-overlap.md.
 const groupLength = 32
 
 // cursor is the descent of one key. It ends at a fragment, at the stub of a leaf that is not cached, or at 0 in an empty tree.
