@@ -2,7 +2,7 @@
 
 ## Problem
 
-With the data on disk, the commit stage was 83% busy on a fleet while two cores idled, and took a fifth of the CPU time. A trace of 664d71fe under overload, on 8 vCPUs of a busy Intel guest, has 14 blocks in 3 s:
+With the data on disk, the commit stage was 83% busy on a fleet while two cores idled, and took a fifth of the CPU time. A trace of 664d71fe under overload, on 8 vCPUs of a busy Intel guest, has about 14 blocks in 3 s:
 
 | The stage's time | ms a block | What runs |
 |---|--:|---|
@@ -14,7 +14,7 @@ With the data on disk, the commit stage was 83% busy on a fleet while two cores 
 
 No fsync is on that path. Execution starts when the previous group enters this stage, so the period of a block is half the sum of execution, prefetch and commit, or the execution if that is longer.
 
-**The changes give about 5% more writes/s, and execution's wall time is then the limit. The commit takes 11 to 15% less CPU time, which is 2 to 3% of a replica. The aim of a third was missed.**
+**The changes give about 5% more writes/s, and execution's wall time is then the limit. The commit takes about a tenth less CPU time, with the sorting for its prefetch, which is 2% of a replica. The aim of a third was missed.**
 
 ## Wall time
 
@@ -88,7 +88,7 @@ Not built: keeping a new node in the page of its old version. A descent would th
 
 ## Checkpoints
 
-They take 5% of the CPU time, of which a fifth writes leaves and the rest walks and encodes the index. A replica wrote 2.0 to 2.3 KB a write, all files of the store included.
+They take 5% of the CPU time, of which a sixth writes leaves and the rest walks and encodes the index. A replica wrote 2.0 to 2.3 KB a write, all files of the store included.
 On 4 contended cores, a proof's p99 was 110 ms during a checkpoint and 60 ms otherwise, and 16% of the proofs met one (one run, with the disk shared).
 
 They were not changed. The [schedule](checkpoint-schedule.md) follows a checkpoint's duration, so a faster one shortens the replay and [saves no CPU time](disk-write-cpu.md#each-changes-own-gain). Fewer would lengthen a restart, whose target has no margin.
