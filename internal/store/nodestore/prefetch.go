@@ -39,8 +39,9 @@ type Prefetch struct {
 
 // keyRange has consecutive keys of one tree, in order.
 type keyRange struct {
-	treeName    string
-	keys        [][]byte
+	treeName string
+	keys     [][]byte
+	// deletedKeys has those of the whole tree.
 	deletedKeys map[string]bool
 	// progress is the share of the tree's keys that precede keys.
 	progress float64
@@ -126,16 +127,20 @@ func splitKeys(tree engine.ChangedKeys) (ranges []*keyRange) {
 	if keyCount == 0 {
 		return nil
 	}
+	deletedKeys := map[string]bool{}
+	for index, key := range tree.Keys {
+		if tree.IsDeleted(index) {
+			deletedKeys[string(key)] = true
+		}
+	}
 	rangeCount := min(max(keyCount/minKeyRangeLength, 1), maxKeyRangeCount)
 	for indexes := range slices.Chunk(nodetrie.SortIndexes(tree.Keys), (keyCount+rangeCount-1)/rangeCount) {
 		r := &keyRange{
-			treeName: tree.TreeName, keys: make([][]byte, len(indexes)), deletedKeys: map[string]bool{},
+			treeName: tree.TreeName, keys: make([][]byte, len(indexes)), deletedKeys: deletedKeys,
 			progress: float64(len(ranges)) / float64(rangeCount), done: make(chan struct{}),
 		}
 		for position, index := range indexes {
-			if r.keys[position] = tree.Keys[index]; tree.IsDeleted(index) {
-				r.deletedKeys[string(tree.Keys[index])] = true
-			}
+			r.keys[position] = tree.Keys[index]
 		}
 		ranges = append(ranges, r)
 	}
