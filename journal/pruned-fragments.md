@@ -92,6 +92,9 @@ It is now charged only what exceeds its pruned form, as far as the hits of known
 | Reads a write | Before | After |
 |---|--:|--:|
 | That charge, together with the next row | 2.39 | 2.25 |
+| The same for 60,000 writes with 160 MiB: `many-quotes`; `old-deletions`; `many-profile-edits`; `old-likes` | 4.06; 5.05; 6.00; 5.20 | 3.85; 4.85; 5.82; 5.17 |
+| `large-profiles` with 80 MiB | 13.35 | 13.30 |
+| `large-app` with 48 MiB, of which leaves keep only 1 or 2. The loads are equal | 10.55 | **10.95** |
 | With the schema of 664d71fe: a whole leaf with a hit drops the pruned form beside it | 3.11 | 3.11, and 0.6% fewer until then |
 | That schema: always subtracting the pruned form, which kept too much of `likes/by_post` | 3.11 | 2.98 |
 | Dropped: separate classes for the loads of queries, of writes and beside a pruned leaf; and for keys that missed before | 2.98 | 2.92; 2.92, and equal until then |
