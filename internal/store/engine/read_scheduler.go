@@ -7,11 +7,11 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
-// The limit of the reads in progress that are not for queries. With one batch as the minimum, execution and the commit
-// would take turns, and keep a quarter of their rate beside an overload of queries. See journal/admission.md.
+// The limit of the reads in progress that are not for queries. The minimum is over a third of the maximum, so that
+// execution and the commit keep a third of their rate beside an overload of queries. See journal/admission.md.
 const (
 	maxReadCount = 8 * segment.MaxBatchLength
-	minReadCount = 2 * segment.MaxBatchLength
+	minReadCount = 3 * segment.MaxBatchLength
 	// queryReadWeight is the amount by which each read of a query lowers the limit.
 	queryReadWeight = 4
 )

@@ -29,7 +29,7 @@ func TestQueriesLowerTheLimitOfOtherReads(t *testing.T) {
 				t.Errorf("%d batches have started %s, expected %d", startedCount.Load(), condition, expected)
 			}
 		}
-		checkStarted("beside many queries", 2)
+		checkStarted("beside many queries", 3)
 		for range queryCount - 3 {
 			queries.Release(queryReadCount)
 		}
