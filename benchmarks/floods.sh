@@ -56,9 +56,14 @@ for argument in "$@"; do
   fi
   IFS=: read -r kind item_count <<<"$argument"
   flags=(-kind "$kind" -items "${item_count:-1}")
-  # The capacity is that beside the other clients. A nonce waits for a block, so it needs many connections.
+  # The capacity is that beside the other clients. It takes enough connections to cover the waits, and few enough for an answer within 1 s.
+  case $kind in
+    nonce) connection_count=1500 ;;
+    large-query) connection_count=4 ;;
+    *) connection_count=32 ;;
+  esac
   run_bench "$READ_RATE" "$WRITE_RATE" 5 >/dev/null &
-  capacity=$(run_flood "${flags[@]}" -connections "$([[ $kind == nonce ]] && echo 1500 || echo 32)" -warm-up 3s -duration 5s | cut -d' ' -f2)
+  capacity=$(run_flood "${flags[@]}" -connections "$connection_count" -warm-up 3s -duration 5s | cut -d' ' -f2)
   wait $!
   run_bench "$READ_RATE" "$WRITE_RATE" "$((DURATION + 2))" | summarize_bench >"$directory/others.txt" &
   sleep 3

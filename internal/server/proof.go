@@ -130,14 +130,24 @@ func (s *server) proveLarge(r *request) error {
 	return api.Refusef(api.TooLarge, "the response has more than %d bytes", maxBytes)
 }
 
+// reserveBuild counts r as queued while it waits, so that a flood of large reads does not keep the connections of other clients.
+func (s *server) reserveBuild(r *request, limitBytes int, deadline time.Time) (*reservation, error) {
+	c := r.connection
+	c.queueStart.Store(time.Now().UnixNano())
+	defer c.queueStart.Store(0)
+	s.waitingBuildCount.Add(1)
+	defer s.waitingBuildCount.Add(-1)
+	flow := flowKey{client: clientaddress.GetPrefix(r.client.Address), costClass: bits.Len(uint(r.read.cost))}
+	return s.transfers.reserveBuild(c.ctx, deadline, limitBytes, flow, c.abort)
+}
+
 // attemptLargeProof builds the response outside the Go heap, where only the pages that it fills are
 // resident, and its memory is free as soon as its reservation is.
 func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Time) (err error) {
-	c, response := r.connection, &r.response
+	response := &r.response
 	response.releaseBody()
 	r.task.Release()
-	flow := flowKey{client: clientaddress.GetPrefix(r.client.Address), costClass: bits.Len(uint(r.read.cost))}
-	if response.reservation, err = s.transfers.reserveBuild(c.ctx, deadline, limitBytes, flow, c.abort); err != nil {
+	if response.reservation, err = s.reserveBuild(r, limitBytes, deadline); err != nil {
 		return err
 	}
 	r.task.class = s.largeReadClass

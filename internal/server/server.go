@@ -61,6 +61,8 @@ type server struct {
 	// submissionCount requests to api.SubmitPath have writes without a result. They need no connection, so
 	// this has the limit that the connections set for api.WritePath.
 	submissionCount atomic.Int64
+	// waitingBuildCount large reads wait for their memory.
+	waitingBuildCount atomic.Int64
 }
 
 // route is one path of the binary API. Its handler sets the response, or returns the cause of a refusal.
@@ -97,7 +99,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	for _, path := range []string{api.WritePath, api.SubmitPath, api.ResultsPath} {
 		s.routes[path].class.minTimeout = api.WriteWaitSeconds * time.Second
 	}
-	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
+	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, func() int { return s.loop.getQueueLength() + int(s.waitingBuildCount.Load()) })
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Requests that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
 	metrics.registerGauge("connections", "The used part of max_connections.", func() int64 { return int64(s.connections.getCount()) })

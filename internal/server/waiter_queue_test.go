@@ -154,3 +154,15 @@ func TestManyBusyFlowsShareOneRound(t *testing.T) {
 		}
 	})
 }
+
+// The admission queue would serve the newest first, so that the answered reads are fast.
+func TestKnownIssueLargeReadsOfManyAddressesAreServedOldestFirst(t *testing.T) {
+	var queue waiterQueue
+	start, address := time.Now().Add(-maxQueueTimeout), netip.MustParseAddr("10.0.0.0")
+	for arrival := start; arrival.Before(start.Add(maxQueueTimeout)); arrival, address = arrival.Add(newestFirstDelay), address.Next() {
+		queue.add(&reservation{flow: flowKey{client: netip.PrefixFrom(address, address.BitLen())}, arrival: arrival})
+	}
+	if first := queue.getFirst(); !first.arrival.Equal(start) {
+		t.Errorf("the next read arrived %s after the oldest, expected the known issue that it is the oldest", first.arrival.Sub(start))
+	}
+}
