@@ -85,14 +85,97 @@ In a profile of the last cell, the choice of the next task took 1.3% and the yie
 The hash fills the flows unevenly, so the longest one turns to newest first before a single queue would. With 600 connections, the answered feeds' p99 rose from 66-87 to 137-244 ms,
 and with both overloaded from 80-126 to about 450 ms.
 
+## Eight processors
+
+One voter on 8 vCPUs of an otherwise idle AMD EPYC guest, with the generators on 24 others. *Disk* is the baseline of `docs/storage.md`, and *memory* is `social.json` at 0.05 in 8 GiB.
+`benchmarks/flood` sends feeds on 600 connections, and `proofjoin bench` offers at least twice the write capacity. The variants switch in one process every 4 or 5 s, in a fixed order.
+Each cell is the range of three runs. [The switches](prototypes/admission-switches.patch) apply to 664d71fe.
+
+| Both overloaded, in thousands a second | Disk: feeds | Writes | Memory: feeds | Writes |
+|---|--:|--:|--:|--:|
+| Each alone, at 664d71fe | 20.8-25.1 | 18.6-28.6 | 67-73 | 43-111 |
+| 664d71fe | 10.1-12.5 | **5.6-6.3** | **11.7-17.9** | 59-75 |
+| An eventfd for each worker | | | 14.4-22.3 | 42-74 |
+| **That, and a batch as long as its yield** (chosen) | 12.0-12.9 | 4.9-6.9 | 17.1-17.8 | 45-55 |
+| That without execution's priority and the limit of runnable goroutines | 13.2-15.1 | 5.4-8.5 | 19.8-20.6 | 43-49 |
+| No yield at all | | | 14.9-19.6 | 48-65 |
+| The chosen row with 100 active tasks, in place of 50 | 12.8-14.3 | 3.6-5.6 | | |
+| With 24 | 7.4-8.0 | 13.4-16.6 | | |
+| 664d71fe with 16 | 4.9-5.7 | 16.4-16.9 | | |
+| Each alone, on another guest and with the later changes to the store | 21.5-24.1 | 27.9-31.5 | | |
+| Beside queries, at least 32 other disk reads, as before | 11.3-12.3 | 9.4-14.7 | | |
+| At least 64 | 9.4-11.1 | 9.2-15.1 | | |
+| **At least 96** (chosen) | 9.9-12.1 | 12.3-17.3 | | |
+| At least 128 | 9.8-10.7 | 15.0-18.1 | | |
+
+- **My wrong guess was that the reads lose.** From disk the writes did, with a quarter. `ReadScheduler` left execution and the commit one batch of reads, whose time includes the wait for a processor.
+  With 96, the reads keep 46 to 54% and the writes 42 to 58%. It is the least number of batches above a third of the 256 reads in progress, so it should also hold at a saturated disk, which was not run.
+  **It may cost `liked-pages` its feeds** in a write overload, because those [need 70% of the disk](cache-admission.md#feeds-first-at-the-disk). That was not run either, and is why 128 was not chosen.
+- **Fewer active tasks** also split evenly, but 3,900 feeds/s need about 25 of them, so bursts would queue.
+- **The longer batch is for latency.** From memory, 3,500 feeds/s beside a write overload had a p99 of 92 to 133 ms, and now 31 to 61, with a write rate that the noise hides. From disk it stayed at 29 to 51.
+  With the later store it was 30 to 45 ms with 32 other reads, and 27 to 40 with 64. It was not measured with 96.
+- **From memory the reads keep a quarter**, even without any yield. So the Go scheduler's division among the goroutines is the limit, and not the admission.
+
+### Who waits for a processor
+
+An execution trace of 664d71fe has 3 s of the baseline in a write overload, with 2,500 feeds/s:
+
+| Goroutines | Running, s | Runnable, s | One wait: median; p99, ms | Waiting for the disk or its limits, s |
+|---|--:|--:|--:|--:|
+| Feeds | 5.8 | 12.5 | 0.08; 6.3 | 15.4 |
+| Execution's workers | 2.8 | 7.0 | 0.12; 5.4 | 26.6 |
+| The commit's workers | 3.1 | 2.7 | 0.28; 11.9 | 0.1 |
+| The main goroutines of execution; of the commit | 0.4; 0.3 | Under 0.06; 0.17 | | |
+
+Execution waits four times as long for the disk as for a processor. A feed waits 1.7 ms for processors and 2 ms for the disk. Its runs are short, with a p99 of 1.2 ms, and the commit's reach 15 ms.
+So reads wait behind the commit more than the reverse. A fifth of the feeds' runnable time, and two fifths of the commit's, follow a wait for the mutex of the slab heap.
+
+## The two rules that use lag
+
+Three voters had one busy vCPU each and a quorum of two, and the third had a sixth of the memory. The ranges cover three runs of 14 s, with 2,800 writes/s and 900 feeds/s from the SDK:
+
+| | Read p99, ms | The slow voter's feeds/s, of 300 | Its median root age, s |
+|---|--:|--:|--:|
+| Both rules | 140-326 | 13-60 | 0.2-2.6 |
+| Without the halving | 180-204 | 12-26 | 1.4-4.0 |
+| Without `busy` | 121-177 | 9-26 | 1.8-3.1 |
+| Neither | 99-217 | 13-32 | 1.3-3.3 |
+
+So on one core neither shows, because the SDK leaves a slow replica by itself. Under a flood beside 1,500 writes/s, that voter's root was at most 1.4 and 1.7 s old with the halving, and 1.7 and 2.5 s without.
+**I deleted the halving, and restored it.** [The leader's pace](pace.md) assumes that a lagging voter gives up its reads, and one with idle cores would answer fast and keep its clients. These runs cannot show that case.
+
+## Floods at three times the capacity
+
+`benchmarks/floods.sh` floods the leader of two voters over TLS from 5,000 addresses, in an open loop that exceeds `max_connections`. Its other clients are one SDK process that knows only that replica.
+*One vCPU* of the busy guest has 4 million documents in 384 MiB, and runs for 60 s. *Eight* of the idle guest have 10 million in 1 GiB, and run for **only 15 s**. Each cell is one run.
+**No run had an election, or 0.8 s without a height.** Bold misses the target of 80%, or of 0.1% for calls of other kinds.
+
+| Flood | One vCPU: answered within 1 s | Others' failed reads; writes | Eight: answered within 1 s | Others' failed reads; writes |
+|---|--:|--:|--:|--:|
+| Handshakes | 105% | 0; 0 | 108% | 0; 0 |
+| Feeds | 89% | 73%; **13%** | 155% | 12%; **4.3%** |
+| Large queries, on one vCPU for 45 s | **5%** | 0.02%; 0 | **9%** | **15%; 17%** |
+| Lookups of 150 results | **40%** | **1.2%; 1.1%** | 181% | 0; 0 |
+| Lookups of 2,000 | **14%** | 0; 0 | 82% | 0; 0 |
+| Status | **76%** | 0; 0 | | |
+| Nonces | 251% | 0; 0 | | |
+| One write of an unknown key | **41%** | **6.7%**; 11% | | |
+| 500 such writes | **25%** | 0; 9% | **49%** | 0; 0 |
+| Writes of the SDK, whatever their latency | 110% | 0 | | |
+
+- The capacity is that of 32 connections, or 1,500 for nonces and 4 for the large queries on one vCPU. That is too few where a share exceeds 110%, so those floods had less than three times the true capacity.
+  On the busy guest the capacity for 150 results was 1,584 in one run and 4,980 in another, so its shares are rough.
+- The large queries on eight vCPUs ran before their waits for memory [counted as queued](bugs/floods-evicted-other-clients.md). On one vCPU they did not reach the connection limit.
+- Before, in runs of 15 s on one vCPU, the others lost 26% and 18% of their reads and writes beside status requests, and 17% and 19% beside lookups of 150 results. 500 unknown writes had 4%.
+- **Admission before the body** first gave those 3%: each refusal left input unread and closed its connection, and the handshakes took the core. The rest of the body is now discarded.
+
 ## What remains
 
-- **Reads do not reliably keep a third beside a write overload.** From disk they keep about 20 to 35%, and the writes about half. From memory on two vCPUs they had 1,110 to 2,820 of about 15,000
-  feeds/s, and 720 to 2,538 before. Execution has many runnable goroutines with long slices, and a worker gets one batch for each network poll, which is then 10 ms apart. Try a batch that grows with the time that its yield took.
-  From disk, each round of a feed waits for such a poll, so the limit of active tasks sets the rate. Eight processors were not measured.
-- **Three limits are still separate.** The signature checks take up to three quarters of the processors and do not yield; each of their batches could be a task. Large builds and compression are tasks, and
-  also keep their limit of half of the processors, because neither can be interrupted.
-- **Two rules still use lag.** `busy` moves clients to other replicas. The excess lag halves the active tasks, which is execution's only protection at a saturated disk. No run here saturated one, so it stayed.
-- **A body is received before its admission**, and an accept has none. The first is the likely cause of the 57% above. Each waiting write also looks up one result at each new root without a task.
-- **Small writes of unknown keys from many addresses** share the flows of honest writes, which only the account's lookup tells apart. That flood was not run.
-- **Not run:** floods of 60 s, a bare quorum of 31 voters under a read overload, and an open loop at exactly three times the capacity for the kinds other than feeds and handshakes.
+- **A flood that holds every connection fails calls that need a new one.** No request is known before its accept. A client whose own reads are of the flood's kind loses its connections with them, and then its writes fail too.
+- **Large reads wait for memory oldest first** if they come from many addresses, so nearly all answers of an overload are late. The budget should take its order from the admission queue.
+- **Large bodies get 14 to 82%.** In a profile on one vCPU, the flood's checks had a third of the time and the collector an eighth. I did not find the rest.
+- **Small writes of unknown keys from many addresses** share the flows of honest writes, which only the account's lookup tells apart.
+- **From memory, reads keep a quarter** beside a write overload.
+- **Limits that are still separate.** The budget lets as many large reads hold memory as their class may run. A round of signature checks has batches for three quarters of the processors, each of which is now a task.
+  An accept has no admission, and each waiting write looks up one result at each new root without a task. Both rules of lag stay.
+- **Not run:** a bare quorum of 31 voters under a read overload, a saturated disk, and floods over HTTP/2.
