@@ -31,7 +31,7 @@ put that wait into `prepareBlocks` and `commitGroups`, and offer 700 writes/s fo
 | A and B | 0.43 | 0.35 | 0.37 | 1.6 s | 319; 536; 667 |
 
 B helps small quorums too, and leaves the window, and so the margin to the 3 s, as it was. Adding A is two lines in `GetPace`, and gains another half. It would halve that margin beside one slow voter, so I left it.
-It is the next step if a real bare quorum under a read overload, which was not run, keeps under half of its write rate.
+Under a real read overload it [gained little](pace.md#a-bare-quorum-under-a-read-overload).
 
 ## After an outage: open
 

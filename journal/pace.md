@@ -47,3 +47,20 @@ None gains beyond the noise, and a replay, which has no window, keeps its stages
 
 The averaged cost would help a bare quorum with random waits: 0.48 of the capacity in place of 0.27, for 31 of 31 in `closedLoop`. But it fails 15 scenarios of `TestWindowScenarios`, nearly all of them slowdowns. Ignoring the first 100 ms
 of the last and the running block gives 0.40, and fails three. Five blocks in the window give 0.19.
+
+## A bare quorum under a read overload
+
+The requirement: 31 of 60 voters under a read overload take at least half of the write rate that they take without it. `benchmarks/bare_quorum.sh DIRECTORY 1500 6000` ran on an otherwise idle 32-vCPU guest, for 9 s after 6 s.
+Each voter had one vCPU, which it shared with a flood of 500 connections, and `large-app.json` at scale 0.001 in 256 MiB, with its files in tmpfs. No answer was compared. Runs alternated with [option A](flow-closed-loop.md#a-bare-quorum).
+
+| Offered writes/s | Window | Without reads | With the flood | Share | Feeds/s of a voter |
+|--:|---|--:|--:|--:|--:|
+| 1,500 | **Unchanged** | 1,515; 1,491 | 1,510; 1,473 | **100%; 99%** | 1,252; 1,536 |
+| 1,500 | Option A | 1,513; 1,489 | 1,555; 1,478 | 103%; 99% | 1,388; 1,500 |
+| 6,000 | **Unchanged** | 2,549; 3,267 | 1,150; 1,217 | **45%; 37%** | 1,059; 1,310 |
+| 6,000 | Option A | 2,883; 3,319 | 1,262; 1,383 | 44%; 42% | 1,011; 1,071 |
+
+**At half of the write capacity, the flood costs no write,** and the write p99 rises from 0.3 to 0.7 s. The fleet's partition had such a load. No run had a second election.
+
+**If the writes are overloaded too, they keep a third but not half.** Option A adds 10 to 14%, and 2 to 13% without reads, which is within the spread of the runs. It would halve the margin to the 3 s, so it stays out.
+The same voters took 1,500 writes/s beside more feeds when no more were offered, so the excess writes themselves cost a fifth. The write p99 was then 5 to 10 s, with or without reads. I did not trace either; 6 s of warm-up include the SDK's 3 s of retries.
