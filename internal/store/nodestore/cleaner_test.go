@@ -149,11 +149,14 @@ func TestCleanerKeepsTheFilesWithinASmallDisk(t *testing.T) {
 		store.recycler.recycleExpired(0)
 		store.cleaner.releaseExpired()
 		requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, store.cleaner.getMinGarbageBytes()))
-		if store.NeedsCheckpoint() {
+		if round%10 == 0 || store.NeedsCheckpoint() {
 			requireNoError(t, store.Checkpoint(store.Latest(), nil))
 		}
 		if diskBytes := store.GetStatistics().DiskBytes; diskBytes > fs.totalBytes {
 			t.Fatalf("the files have %d bytes after round %d, expected at most the disk's %d", diskBytes, round, fs.totalBytes)
 		}
+	}
+	if writtenBytes := store.GetStatistics().WrittenBytes; int64(writtenBytes) < 2*fs.totalBytes {
+		t.Errorf("the store wrote %d bytes, expected at least twice the disk's %d", writtenBytes, fs.totalBytes)
 	}
 }
