@@ -42,7 +42,7 @@ Whole pages transfer 3.5 KB more in each read, so they would cost a disk that is
 
 ### In a replica
 
-One replica on 8 vCPUs of the idle guest had `large-app.json` at scale 0.02, and 2,500 feeds/s. It switched six options at random every 1.15 s ([patch](prototypes/read-path-switches.patch)), and a regression gives each one's effect.
+One replica on 8 vCPUs of the idle guest had `large-app.json` at scale 0.02, and 2,500 feeds/s. It switched six options at random every 1.15 s ([patch](prototypes/read-path-switches.patch), which applies to 2dada9c4), and a regression gives each one's effect.
 With 2,400 MiB that is one run of 19 pairs of turns, at 28,600 writes/s. With 600 MiB, which is less than the documented least, it is three runs of 55 pairs in all, at 2,300 writes/s.
 
 | Change of the writes/s; of a query's wait for its leaves, in % | 2,400 MiB | 600 MiB | |
@@ -57,6 +57,10 @@ With 2,400 MiB that is one run of 19 pairs of turns, at 28,600 writes/s. With 60
 
 The first row overstates the gain, because each pooled reader of its old side allocates 512 KiB, where it had 256. Three alternating runs of whole builds, of which three were on a contended host, **showed none**: 24,551 and 23,437 writes/s before, and 24,626 after.
 The disk was not the limit there, at 64,000 reads/s.
+
+**Two further runs with 2,400 MiB took only 2,510 and 3,611 writes/s**, of 50,000 offered, and are not in the table. Each continued on the first one's directory, a minute after a `kill -9`.
+Only 3 and 4 pairs of turns had writes in both, while the replica took 5.2 cores and a feed 1.8 ms. The cause was not traced. Three such restarts on 2 or 3 cores, at smaller scales, did not repeat it.
+That build was 0af65403 with the switches, so it had the first memory loan and lacked 2d88d351 and b433cba8.
 
 The buffers are one arena of 16 MiB for the process, of which only the used huge pages are resident. Before, 34 MB of the Go heap were aligned buffers, those of writes included.
 
@@ -81,7 +85,7 @@ A load used the commit's allocator, which locked the heap for nearly each block,
 | Prefetching in steps of 1 KiB between the levels of hashes, with each checksum just before its decoding | 24.6 to 24.8 µs against 25.2 |
 | Merging records up to 16, 32 or 64 KiB apart into one read, in place of 4 | 0.8, 1.4 and 2.3% fewer reads (counted), which are longer |
 | A ring of the records read last | 0.6% of the loads would hit 16 MiB, and 5.5% 128 MiB (counted). That is what the cache gains from the same memory |
-| Reading a record above 16 KiB by an estimate from its stub, and not in units of 32 KiB ([patch](prototypes/estimated-lengths.patch)) | 9% fewer bytes with leaves of 32 KiB, and under 1% with leaves of 16 KiB (counted) |
+| Reading a record above 16 KiB by an estimate from its stub, and not in units of 32 KiB ([patch](prototypes/estimated-lengths.patch), which applies to 72f5ae09) | 9% fewer bytes with leaves of 32 KiB, and under 1% with leaves of 16 KiB (counted) |
 | Skipping the unchanged groups of short entries beside a path | Not built. I estimate 2 µs of those loads, which is 2% of all decoding |
 | Filling the hash lanes from several leaves | Not built again. The kernels are 7 to 12% of a load, and AVX-512 could halve that |
 | Reading only the part of a record that a path needs | Not built. It needs a new format, and a read of 20 KB costs the disk only 1.4 times one of 5 KB |
