@@ -52,7 +52,11 @@ A title in *italics* is of a design that a later one has replaced.
 - [The size of the resident index](index-size.md)
 - [Reading the releases' stores without their engine](migration-reader.md)
 - [The node store against the page store](store-comparison.md)
-- [Parity for the index](index-parity.md)
+- *[Parity for the index](index-parity.md)*
+- [Parity for every record](leaf-parity.md)
+- [The cost of one load](load-cost.md)
+- [The commit stage: its wall time and its page walks](commit-overlap.md)
+- [Where the memory goes, and a loan to the cache that was removed](memory-loan.md)
 - [The cleaner's back pressure](cleaner-back-pressure.md)
 
 ## Execution and schemas
@@ -104,6 +108,9 @@ A title in *italics* is of a design that a later one has replaced.
 - [A review of the flow control: its tests, its regressions and a leaking gate](flow-review.md)
 - [Regressions of the window of execution time: slow start, the cost floor and prompt refusals](flow-regressions.md)
 - [Flow control with retries, long block intervals and noisy voters](flow-closed-loop.md)
+- [The backlog of an outage, and the cost of refusals](outage-backlog.md)
+- [Which voters the leader waits for](pace.md)
+- [Cheaper execution of certified blocks](certified-blocks.md)
 
 ## Serving
 
