@@ -127,3 +127,18 @@ The p99 does, by 7 KB for each doubling, so `large-app` would reach 100 KB at ab
 The scan of `by_owner` returns whole entries, which hold the primary entry and the pins. So a displaced post, or one of an edited profile, needs no further lookup, and its primary leaf is no longer loaded at all.
 The first prototype marked such a document as loaded. That would have changed which lookups an exceeded allowance leaves unread, and so which writes a released log defers. A known value therefore
 takes part in the rounds like any other. It is not used while a schema change is pending, when the entries of one document can differ in their parts, and so in their work.
+
+### What the lower limits cost the other pages
+
+With live writes at scale 0.025, `large-app` had proofs of 5,151 bytes at the median, 10,726 on average and 80,383 at p99. **Three other workloads now exceed a target** that was set for that one, and a page of liked posts takes half as long again to prove:
+
+| Workload | Proof, KB, before: median, mean, p99 | After | Prover, µs: before, after |
+|---|---|---|---|
+| `large-app`, 0.002, no writes | 3.6, 5.4, 32 | 5.3, 7.7, 53 | 119, 160 |
+| `old-pages`, 0.4, no writes | 7.8, 8.3, 38 | **12.4**, 12.5, 59 | 134, 158 |
+| `liked-pages`, 0.4, no writes | 8.8, 16.0, 44 | **12.8, 25.5**, 66 | 131, 201 |
+| `many-quotes`, 8 million documents, overloaded with writes | 5.8, 8.9, 58 | **9.4**, 14.9, **103** | |
+| `home-timeline`, 0.2, 100 writes/s | 4.1, 4.3, 13 | **13.4**, 12.1, 19 | |
+
+`liked-pages` missed two targets before as well, so it is not among the three. The times are single runs on shared cores, and that of `large-app` is with limit 4 on each path. I had chosen the 8 from proofs without writes, where `many-quotes` met all three targets.
+A home timeline reads several posts of each followed author, most of which no longer pin the profile (my reading; not traced). The default follows `large-app`, whose limit is the write rate, and the manual says which apps should raise it.
