@@ -169,13 +169,28 @@ So on one core neither shows, because the SDK leaves a slow replica by itself. U
 - Before, in runs of 15 s on one vCPU, the others lost 26% and 18% of their reads and writes beside status requests, and 17% and 19% beside lookups of 150 results. 500 unknown writes had 4%.
 - **Admission before the body** first gave those 3%: each refusal left input unread and closed its connection, and the handshakes took the core. The rest of the body is now discarded.
 
+## Large reads and the budget
+
+Large reads [waited for memory before their admission](bugs/large-reads-were-served-oldest-first.md), in an order of their own.
+
+| Option | Why not |
+|---|---|
+| Admit first, and stay active while waiting for memory | On one core, a read that waits for 48 MiB blocks every other large read |
+| Admit first, and wait for memory in the order of arrival | Beside slow downloads the whole backlog moves to the budget, where one address delays all others |
+| That, and a flow with a waiting read starts no other | Written first, and not run. Slow downloads from many addresses would block every flow, and so every size |
+| A class for each size of attempt | New reads' first attempts would overtake the later attempts, and waste them |
+| **Admit first, and queue in a class for the size only if memory is lacking** (chosen) | The one active task of such a class waits, which no other task may |
+
+The first, second and fourth were rejected by reasoning.
+
+With `benchmarks/floods.sh` on one vCPU of the busy guest for 15 s, 2 of a capacity of 52 a second were answered within 1 s before, and 39 of 48 after. The median answer fell from 8.0 to 0.23 s.
+
 ## What remains
 
 - **A flood that holds every connection fails calls that need a new one.** No request is known before its accept. A client whose own reads are of the flood's kind loses its connections with them, and then its writes fail too.
-- **Large reads wait for memory oldest first** if they come from many addresses, so nearly all answers of an overload are late. The budget should take its order from the admission queue.
 - **Large bodies get 14 to 82%.** In a profile on one vCPU, the flood's checks had a third of the time and the collector an eighth. I did not find the rest.
 - **Small writes of unknown keys from many addresses** share the flows of honest writes, which only the account's lookup tells apart.
 - **From memory, reads keep a quarter** beside a write overload.
-- **Limits that are still separate.** The budget lets as many large reads hold memory as their class may run. A round of signature checks has batches for three quarters of the processors, each of which is now a task.
+- **Limits that are still separate.** A round of signature checks has batches for three quarters of the processors, each of which is now a task.
   An accept has no admission, and each waiting write looks up one result at each new root without a task. Both rules of lag stay.
 - **Not run:** a bare quorum of 31 voters under a read overload, a saturated disk, and floods over HTTP/2.

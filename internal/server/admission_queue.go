@@ -74,8 +74,16 @@ var flowSeed = maphash.MakeSeed()
 // getFlowIndex separates clients, and the sizes of one address's requests, since that may be a load balancer. A flow for each
 // address would hold one request of each phone, and so serve an overload oldest first.
 func getFlowIndex(client netip.Addr, bodyBytes int) int {
-	sizeClass := bits.Len(uint(bodyBytes>>9)) / 2
-	index := (int(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16())%flowCount) + sizeClass) % flowCount
+	return hashFlowIndex(client, bodyBytes, bits.Len(uint(bodyBytes>>9))/2)
+}
+
+// getLargeReadFlowIndex separates the reads of one address by the power of two of their cost, which is 0 for a large body.
+func getLargeReadFlowIndex(client netip.Addr, bodyBytes, cost int) int {
+	return hashFlowIndex(client, bodyBytes, bits.Len(uint(cost)))
+}
+
+func hashFlowIndex(client netip.Addr, bodyBytes, offset int) int {
+	index := (int(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16())%flowCount) + offset) % flowCount
 	if bodyBytes > smallBodyBytes { // A flood of large bodies from many addresses then shares no flow with a phone.
 		index += flowCount
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -21,15 +22,14 @@ const (
 // take the share of others. See journal/overload-control.md.
 //
 // Invariants:
-//   - The reservations in holders have at most capacity bytes, and at most maxBuildCount are builds.
-//   - The next waiter is from the sizeClass that would then hold the fewest bytes, and the first of its waiterQueue.
+//   - The reservations in holders have at most capacity bytes.
+//   - The next waiter is from the sizeClass that would then hold the fewest bytes, and the oldest of that class.
 //   - A waiter that does not fit evicts transfers that have stalled or are at least twice its size,
 //     largest first, and only if that makes it fit. So transfers of similar size never evict each other
 //     while they progress.
 //   - Partial reservations have at most half of capacity, so uploads never all wait for each other.
 type budget struct {
-	capacity      int64
-	maxBuildCount int
+	capacity int64
 
 	mutex   sync.Mutex
 	holders map[*reservation]struct{}
@@ -38,17 +38,15 @@ type budget struct {
 	usedBytes int64
 	// partialBytes is the size of the partial holders and waiters.
 	partialBytes int64
-	// buildCount of the holders are builds, with buildBytes in total.
-	buildCount int
+	// buildBytes is the size of the holders that are builds.
 	buildBytes int64
 }
 
 // sizeClass has the builds with their responses, or the other transfers, whose sizes are within one power of two.
 type sizeClass struct {
-	waiters   waiterQueue
+	// waiters is sorted by arrival, so an upload keeps its position each time that it grows.
+	waiters   []*reservation
 	heldBytes int64
-	// bypassedBytes is the size of the builds that have started while the first waiter, a build, waited.
-	bypassedBytes int64
 }
 
 // usage is what a request does with its reservation.
@@ -57,7 +55,7 @@ type usage int
 const (
 	// transferUsage waits for the client. Only such a reservation can be evicted.
 	transferUsage usage = iota
-	// buildUsage builds a large response, which also takes a processor.
+	// buildUsage builds a large response.
 	buildUsage
 	// writeUsage holds a body that waits for the replica: for a block, or for the memory of its next part.
 	writeUsage
@@ -67,8 +65,6 @@ const (
 type reservation struct {
 	budget *budget
 	class  *sizeClass
-	// flow is the zero value except in a build, so an upload keeps its position each time that it grows.
-	flow flowKey
 	// totalBytes is the size of the whole transfer, as far as it is known, and arrival the time of its start.
 	byteCount, totalBytes int64
 	arrival               time.Time
@@ -81,8 +77,8 @@ type reservation struct {
 	granted chan struct{}
 }
 
-func newBudget(capacity int64, maxBuildCount int) *budget {
-	return &budget{capacity: capacity, maxBuildCount: maxBuildCount, holders: map[*reservation]struct{}{}}
+func newBudget(capacity int64) *budget {
+	return &budget{capacity: capacity, holders: map[*reservation]struct{}{}}
 }
 
 // reserve waits for byteCount bytes until deadline or the end of ctx, and otherwise returns an
@@ -91,13 +87,6 @@ func (b *budget) reserve(ctx context.Context, deadline time.Time, byteCount int,
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.waitForGrant(ctx, deadline, &reservation{byteCount: int64(byteCount), totalBytes: int64(byteCount), arrival: time.Now(), usage: purpose, evict: evict})
-}
-
-// reserveBuild is reserve for buildUsage. The build takes turns with those of other flows.
-func (b *budget) reserveBuild(ctx context.Context, deadline time.Time, byteCount int, flow flowKey, evict func()) (*reservation, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.waitForGrant(ctx, deadline, &reservation{flow: flow, byteCount: int64(byteCount), totalBytes: int64(byteCount), arrival: time.Now(), usage: buildUsage, evict: evict})
 }
 
 // upload describes a body whose memory is reserved as it arrives.
@@ -137,7 +126,8 @@ func (b *budget) waitForGrant(ctx context.Context, deadline time.Time, r *reserv
 		classIndex++
 	}
 	r.budget, r.class, r.granted = b, &b.classes[classIndex], make(chan struct{})
-	r.class.waiters.add(r)
+	index := sort.Search(len(r.class.waiters), func(index int) bool { return r.class.waiters[index].arrival.After(r.arrival) })
+	r.class.waiters = slices.Insert(r.class.waiters, index, r)
 	for {
 		b.grantWaiters()
 		if !r.progressTime.IsZero() {
@@ -145,7 +135,7 @@ func (b *budget) waitForGrant(ctx context.Context, deadline time.Time, r *reserv
 		}
 		remaining := time.Until(deadline)
 		if remaining <= 0 || ctx.Err() != nil {
-			r.class.waiters.remove(r)
+			r.class.waiters = slices.DeleteFunc(r.class.waiters, func(waiter *reservation) bool { return waiter == r })
 			b.endPartial(r)
 			b.grantWaiters()
 			return nil, api.Refusef(api.Overloaded, "the replica has no capacity for another request or response of up to %d bytes", r.totalBytes)
@@ -169,46 +159,25 @@ func (b *budget) grantWaiters() {
 		if b.usedBytes+waiter.byteCount > b.capacity {
 			return
 		}
-		waiter.class.waiters.removeFirst()
-		if waiter.usage == buildUsage {
-			b.recordBuild(waiter)
-		}
+		waiter.class.waiters = slices.Delete(waiter.class.waiters, 0, 1)
 		b.addHolder(waiter)
 		close(waiter.granted)
 	}
 }
 
-// selectWaiter returns nil if no waiter can be next. A build that fits gains priority from those that have
-// bypassed it, so a flood of smaller builds does not keep it from the processors.
+// selectWaiter returns nil if there is no waiter.
 func (b *budget) selectWaiter() (selected *reservation) {
 	var minBytes int64
 	for index := range b.classes {
 		class := &b.classes[index]
-		class.waiters.endExpiredTurn()
-		first := class.waiters.getFirst()
-		if first == nil || first.usage == buildUsage && b.buildCount == b.maxBuildCount {
+		if len(class.waiters) == 0 {
 			continue
 		}
-		shareBytes := class.heldBytes + first.byteCount
-		if b.usedBytes+first.byteCount <= b.capacity {
-			shareBytes -= class.bypassedBytes
-		}
-		if selected == nil || shareBytes < minBytes {
-			selected, minBytes = first, shareBytes
+		if shareBytes := class.heldBytes + class.waiters[0].byteCount; selected == nil || shareBytes < minBytes {
+			selected, minBytes = class.waiters[0], shareBytes
 		}
 	}
 	return selected
-}
-
-// recordBuild updates bypassedBytes for the start of a build.
-func (b *budget) recordBuild(started *reservation) {
-	for index := 1; index < len(b.classes); index += 2 {
-		if class := &b.classes[index]; class == started.class || class.waiters.getFirst() == nil {
-			class.bypassedBytes = 0
-		} else {
-			class.bypassedBytes += started.byteCount
-		}
-	}
 }
 
 // evictTransfers frees missingBytes from the transfers that are isEvictable, or frees nothing.
@@ -241,7 +210,7 @@ func (b *budget) addHolder(r *reservation) {
 	b.holders[r], b.usedBytes, r.progressTime = struct{}{}, b.usedBytes+r.byteCount, time.Now()
 	r.class.heldBytes += r.byteCount
 	if r.usage == buildUsage {
-		b.buildCount, b.buildBytes = b.buildCount+1, b.buildBytes+r.byteCount
+		b.buildBytes += r.byteCount
 	}
 }
 
@@ -253,7 +222,7 @@ func (b *budget) removeHolder(r *reservation) bool {
 	delete(b.holders, r)
 	b.usedBytes, r.class.heldBytes = b.usedBytes-r.byteCount, r.class.heldBytes-r.byteCount
 	if r.usage == buildUsage {
-		b.buildCount, b.buildBytes = b.buildCount-1, b.buildBytes-r.byteCount
+		b.buildBytes -= r.byteCount
 	}
 	return true
 }

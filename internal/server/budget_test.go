@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// budgetScenario records what happens to the named requests of one budget of 100 bytes and one build.
+// budgetScenario records what happens to the named requests of one budget of 100 bytes.
 type budgetScenario struct {
 	t            *testing.T
 	budget       *budget
@@ -18,7 +18,7 @@ type budgetScenario struct {
 
 func runBudgetScenario(t *testing.T, script func(*budgetScenario)) {
 	synctest.Test(t, func(t *testing.T) {
-		script(&budgetScenario{t, newBudget(100, 1), map[string]*reservation{}, make(chan string, 100)})
+		script(&budgetScenario{t, newBudget(100), map[string]*reservation{}, make(chan string, 100)})
 	})
 }
 
@@ -101,16 +101,15 @@ func TestBudgetEvictsAStalledTransferAndKeepsOneThatProgresses(t *testing.T) {
 	})
 }
 
-func TestBudgetLimitsBuildsAndWaitsForThemInsteadOfEvicting(t *testing.T) {
+func TestBudgetWaitsForABuildInsteadOfEvicting(t *testing.T) {
 	runBudgetScenario(t, func(s *budgetScenario) {
 		s.reserve("download", 40, transferUsage)
-		s.reserve("first build", 50, buildUsage)
-		s.reserve("second build", 5, buildUsage)
+		s.reserve("build", 50, buildUsage)
 		s.reserve("upload", 10, transferUsage)
 		s.reserve("second upload", 10, transferUsage)
-		s.requireEvents("grant download", "grant first build", "grant upload")
-		s.reservations["first build"].shrink(20, transferUsage)
-		s.requireEvents("grant second build", "grant second upload")
+		s.requireEvents("grant download", "grant build", "grant upload")
+		s.reservations["build"].shrink(20, transferUsage)
+		s.requireEvents("grant second upload")
 	})
 }
 
@@ -128,22 +127,9 @@ func TestFloodOfSmallerRequestsDoesNotStarveALargerOne(t *testing.T) {
 	})
 }
 
-func TestFloodOfSmallerBuildsSharesTheProcessors(t *testing.T) {
-	runBudgetScenario(t, func(s *budgetScenario) {
-		for index := range 10 {
-			s.reserve(fmt.Sprint(index), 10, buildUsage)
-		}
-		s.reserve("large", 35, buildUsage)
-		for _, name := range []string{"0", "1", "2", "3", "large", "4"} {
-			s.requireEvents("grant " + name)
-			s.reservations[name].release()
-		}
-	})
-}
-
 func TestPartialUploadsThatProgressAreNotEvictedFromAFullBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, evictedCount := newBudget(100, 1), 0
+		b, evictedCount := newBudget(100), 0
 		body := &upload{maxBytes: 50, isLengthKnown: true, evict: func() { evictedCount++ }}
 		var holders []*reservation
 		for _, expectedBytes := range []int64{25, 25, 50} {
@@ -165,7 +151,7 @@ func TestPartialUploadsThatProgressAreNotEvictedFromAFullBudget(t *testing.T) {
 
 func TestPartialUploadsTakeAtMostHalfOfTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, evictedCount := newBudget(100, 1), 0
+		b, evictedCount := newBudget(100), 0
 		body := &upload{maxBytes: 40, isLengthKnown: true, evict: func() { evictedCount++ }}
 		reserveUpload := func(expectedBytes int64) *reservation {
 			t.Helper()

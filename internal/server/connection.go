@@ -39,8 +39,7 @@ type connection struct {
 	idleDeadline atomic.Int64
 	// waitStart is the time, in Unix nanoseconds, since which the connection has waited for its client, or 0.
 	waitStart atomic.Int64
-	// queueStart is the time, in Unix nanoseconds, since which a new request or handshake has waited for its admission, or a
-	// large read for its memory. It is otherwise 0.
+	// queueStart is the time, in Unix nanoseconds, since which a new request or handshake has waited for its admission, or 0.
 	queueStart atomic.Int64
 	// uploadTask is set while the owner receives a body. A wait for the client releases it.
 	uploadTask replica.Admission

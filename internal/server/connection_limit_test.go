@@ -129,22 +129,3 @@ func TestOverdueRequestIsReplacedBeforeAConnectionOfTheLargestClient(t *testing.
 		}
 	}
 }
-
-func TestLargeReadThatWaitsForMemoryCanBeReplacedAtTheConnectionLimit(t *testing.T) {
-	limit, connections := newReachedLimit(t, time.Now(), []openConnection{{"192.0.2.1", 0}})
-	s, done := &server{transfers: newBudget(0, 1)}, make(chan error, 1)
-	go func() {
-		_, err := s.reserveBuild(&request{connection: connections[0]}, 1, time.Now().Add(maxQueueTimeout))
-		done <- err
-	}()
-	for !limit.admit(time.Now().Add(minQueueTimeout), parseClient("192.0.2.2")) {
-		select {
-		case err := <-done:
-			t.Fatalf("the read ended with %v, expected its replacement before that", err)
-		case <-time.After(time.Millisecond):
-		}
-	}
-	if err := <-done; err == nil || s.waitingBuildCount.Load() != 0 {
-		t.Errorf("the replaced read has error %v and %d reads wait, expected a refusal and none", err, s.waitingBuildCount.Load())
-	}
-}

@@ -2,14 +2,9 @@ package server
 
 import (
 	"errors"
-	"math/bits"
 	"runtime/debug"
 	"sync"
-	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/proofjoin/proofjoin/internal/clientaddress"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/delta"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
@@ -27,10 +22,6 @@ const (
 	// most. A page of 100 liked posts has a cost of 1,101.
 	smallCost          = 2048
 	smallResponseBytes = 512 << 10
-	// The size of a response is known only once it is built. So each further attempt reserves reservationGrowth
-	// times the bytes of the one before, and the failed attempts together take at most 4/3 of the last one's time.
-	reservationGrowth = 4
-	hugePageBytes     = 2 << 20
 )
 
 // errLargeRead means that a read exceeds the limits of its attempt.
@@ -104,70 +95,6 @@ func (s *server) proveSmall(r *request, root *replica.Root) (err error) {
 	r.response.exchange = e
 	if r.response.body, err = s.appendProof(e.buffer[:0], e, r, root, smallCost, smallResponseBytes); err == nil {
 		e.buffer = r.response.body
-	}
-	return err
-}
-
-// getMaxResponseBytes leaves a quarter of the budget to the smaller transfers.
-func (s *server) getMaxResponseBytes() int {
-	return min(api.MaxResponseBytes, int(s.transfers.capacity/4*3))
-}
-
-// proveLarge sets the body of the response. It waits for memory and for a processor behind all smaller requests.
-func (s *server) proveLarge(r *request) error {
-	r.connection.leaveLoop()
-	maxBytes := s.getMaxResponseBytes()
-	deadline := time.Now().Add(maxQueueTimeout)
-	for limitBytes := smallResponseBytes; limitBytes < maxBytes; {
-		limitBytes = min(reservationGrowth*limitBytes, maxBytes)
-		if err := s.attemptLargeProof(r, limitBytes, deadline); !errors.Is(err, errLargeRead) {
-			return err
-		}
-	}
-	if maxBytes < api.MaxResponseBytes {
-		return api.Refusef(api.TooLarge, "the response has more than %d bytes, which is the limit of a replica with a memory setting of %s", maxBytes, s.settings.Memory)
-	}
-	return api.Refusef(api.TooLarge, "the response has more than %d bytes", maxBytes)
-}
-
-// reserveBuild counts r as queued while it waits, so that a flood of large reads does not keep the connections of other clients.
-func (s *server) reserveBuild(r *request, limitBytes int, deadline time.Time) (*reservation, error) {
-	c := r.connection
-	c.queueStart.Store(time.Now().UnixNano())
-	defer c.queueStart.Store(0)
-	s.waitingBuildCount.Add(1)
-	defer s.waitingBuildCount.Add(-1)
-	flow := flowKey{client: clientaddress.GetPrefix(r.client.Address), costClass: bits.Len(uint(r.read.cost))}
-	return s.transfers.reserveBuild(c.ctx, deadline, limitBytes, flow, c.abort)
-}
-
-// attemptLargeProof builds the response outside the Go heap, where only the pages that it fills are
-// resident, and its memory is free as soon as its reservation is.
-func (s *server) attemptLargeProof(r *request, limitBytes int, deadline time.Time) (err error) {
-	response := &r.response
-	response.releaseBody()
-	r.task.Release()
-	if response.reservation, err = s.reserveBuild(r, limitBytes, deadline); err != nil {
-		return err
-	}
-	r.task.class = s.largeReadClass
-	if err := r.task.Acquire(); err != nil {
-		return err
-	}
-	root, err := s.replica.SelectRoot(&r.read.Root, r.client)
-	if err != nil {
-		return err
-	}
-	// The prover exceeds limitBytes by one entry before it stops.
-	if response.mapping, err = unix.Mmap(-1, 0, 2*limitBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE); err != nil {
-		return api.Refusef(api.Overloaded, "allocate a response of up to %d bytes: %v", limitBytes, err)
-	}
-	adviseHugePages(response.mapping)
-	e := acquireExchange(&largeExchanges)
-	defer e.release()
-	e.hasLargestReservation = limitBytes == s.getMaxResponseBytes()
-	if response.body, err = s.appendProof(response.mapping[:0], e, r, root, query.MaxCost, limitBytes); err == nil {
-		response.reservation.shrink(min(limitBytes, (len(response.body)+hugePageBytes-1)&^(hugePageBytes-1)), transferUsage)
 	}
 	return err
 }

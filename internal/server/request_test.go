@@ -66,7 +66,7 @@ func TestBodyReservesAtMostTwiceWhatHasArrived(t *testing.T) {
 	body := make([]byte, 900_000)
 	for header, input := range map[string][]byte{fmt.Sprint("Content-Length: ", len(body)): body, chunkedHeader: encodeChunks(body)} {
 		for _, sentBytes := range []int{0, 100, 20_000, 300_000} {
-			transfers := newBudget(4*api.MaxRequestBytes, 1)
+			transfers := newBudget(4 * api.MaxRequestBytes)
 			err := newUploadRequest(t, c, header, bytes.NewReader(input[:sentBytes])).readBody(transfers, &stubAdmission{})
 			if usedBytes := transfers.getUsedBytes(); err == nil || usedBytes > 2*int64(sentBytes) {
 				t.Errorf("%s: %d bytes reserved %d with error %v, expected at most twice as many and an error", header, sentBytes, usedBytes, err)
@@ -76,7 +76,7 @@ func TestBodyReservesAtMostTwiceWhatHasArrived(t *testing.T) {
 }
 
 func TestConcurrentUploadsBeyondTheBudgetAllArrive(t *testing.T) {
-	polled, transfers := startTestPoller(t), newBudget(4*api.MaxRequestBytes, 1)
+	polled, transfers := startTestPoller(t), newBudget(4*api.MaxRequestBytes)
 	content := bytes.Repeat([]byte("0123456"), api.MaxRequestBytes/7+1)
 	var group sync.WaitGroup
 	for _, length := range []int{smallBodyBytes, smallBodyBytes + 1, 2 * transferChunkBytes, api.MaxRequestBytes - 1, api.MaxRequestBytes} {
@@ -103,7 +103,7 @@ func TestUploadThatWaitsForMemoryCanBeReplacedAtTheConnectionLimit(t *testing.T)
 	const address = "192.0.2.1"
 	limit, connections := newReachedLimit(t, time.Now(), []openConnection{{address, 0}})
 	r, done := newUploadRequest(t, connections[0], "Content-Length: 900000", bytes.NewReader(make([]byte, 900_000))), make(chan error, 1)
-	go func() { done <- r.readBody(newBudget(0, 1), &stubAdmission{}) }()
+	go func() { done <- r.readBody(newBudget(0), &stubAdmission{}) }()
 	for !limit.admit(time.Now().Add(refusalDelay), parseClient(address)) {
 		select {
 		case err := <-done:
@@ -127,7 +127,7 @@ func TestLargeBodyIsNeitherKeptNorReservedBeforeItsAdmission(t *testing.T) {
 	c, _ := openTestConnection(t, startTestPoller(t))
 	body := make([]byte, 900_000)
 	for header, input := range map[string][]byte{fmt.Sprint("Content-Length: ", len(body)): body, chunkedHeader: encodeChunks(body)} {
-		transfers, r := newBudget(4*api.MaxRequestBytes, 1), newUploadRequest(t, c, header, bytes.NewReader(input))
+		transfers, r := newBudget(4*api.MaxRequestBytes), newUploadRequest(t, c, header, bytes.NewReader(input))
 		err := r.readBody(transfers, &stubAdmission{err: errQueueTimeout})
 		if !errors.Is(err, errQueueTimeout) || len(r.body) > smallBodyBytes || transfers.getUsedBytes() > 0 {
 			t.Errorf("%s: kept %d bytes and reserved %d with error %v, expected at most %d, none and a timeout", header, len(r.body), transfers.getUsedBytes(), err, smallBodyBytes)

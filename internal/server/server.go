@@ -53,6 +53,7 @@ type server struct {
 	trustedProxies clientaddress.TrustedProxies
 	// Each route has its own taskClass. otherClass is for the requests that have no route and are not for the status.
 	handshakeClass, largeReadClass, statusClass, otherClass *taskClass
+	buildSteps                                              []buildStep
 	// transfers covers large request bodies and large responses, and unsentResponses the part of each
 	// small response that the kernel has not taken.
 	transfers, unsentResponses *budget
@@ -61,8 +62,6 @@ type server struct {
 	// submissionCount requests to api.SubmitPath have writes without a result. They need no connection, so
 	// this has the limit that the connections set for api.WritePath.
 	submissionCount atomic.Int64
-	// waitingBuildCount large reads wait for their memory.
-	waitingBuildCount atomic.Int64
 }
 
 // route is one path of the binary API. Its handler sets the response, or returns the cause of a refusal.
@@ -75,16 +74,15 @@ type route struct {
 }
 
 func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics, polled *poller) *server {
-	maxLargeReadCount := max(1, countProcessors()/2)
 	s := &server{
 		replica: served, settings: settings, logger: logger, metrics: metrics, routes: map[string]*route{}, startTime: time.Now().UTC(),
 		connections: newConnectionSet(), trustedProxies: settings.GetTrustedProxies(),
-		transfers: newBudget(settings.GetTransferBytes(), maxLargeReadCount), unsentResponses: newBudget(settings.GetSmallReadBytes(), 0),
+		transfers: newBudget(settings.GetTransferBytes()), unsentResponses: newBudget(settings.GetSmallReadBytes()),
 	}
 	s.loop = newEventLoop(polled, s, int(settings.GetSmallReadBytes()/smallResponseBytes))
 	queue := &s.loop.queue
-	s.handshakeClass, s.largeReadClass, s.statusClass, s.otherClass = queue.addClass(), queue.addClass(), queue.addClass(), queue.addClass()
-	s.largeReadClass.maxActiveCount = maxLargeReadCount
+	s.handshakeClass, s.statusClass, s.otherClass = queue.addClass(), queue.addClass(), queue.addClass()
+	s.addLargeReadClasses()
 	signatureClass := queue.addClass()
 	served.SetSignatureAdmission(func() replica.Admission { return &task{loop: s.loop, class: signatureClass, isContinuation: true} })
 	for path, handle := range map[string]func(*request) error{
@@ -99,7 +97,7 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	for _, path := range []string{api.WritePath, api.SubmitPath, api.ResultsPath} {
 		s.routes[path].class.minTimeout = api.WriteWaitSeconds * time.Second
 	}
-	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, func() int { return s.loop.getQueueLength() + int(s.waitingBuildCount.Load()) })
+	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
 	metrics.registerGauge("queued_reads", "Requests that wait because the replica is overloaded.", func() int64 { return int64(s.loop.getQueueLength()) })
 	metrics.registerGauge("connections", "The used part of max_connections.", func() int64 { return int64(s.connections.getCount()) })

@@ -11,7 +11,7 @@ var errQueueTimeout = &api.Refusal{Code: api.Overloaded, Message: "the request t
 // task is the admission of one request, handshake or batch of signature checks. It implements replica.Admission.
 //
 // Invariant: its owner computes, or reads the state, only while the task is active. It releases the task before it waits for a
-// client, a root, a block or memory, so that no client decides how long a task is active.
+// client, a root, a block or memory, so that no client decides how long a task is active. Only buildStep.waitClass, which has no other work, differs.
 type task struct {
 	loop      *eventLoop
 	class     *taskClass
