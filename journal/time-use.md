@@ -250,6 +250,19 @@ So 20,000 writes/s need at most about two reads each. A generator needed 1.2 of 
 
 **The question for a second rehearsal**, on 16 voters, of which a quorum ignores the slowest seven: what do the first changes give on such guests, and which `memory` holds the load?
 
+Commit e2eb96e2 ran on quieter hosts than the first rehearsal, so the two do not show its gain. It still had [a loan of memory](memory-loan.md) to the cache. The rows ran in this order, with a restart between them, and compared no answers.
+The replicas' figures are the means of the fastest 90%:
+
+| B a document | Seconds | Writes/s | Write p99, s | Read p99, ms | Cores | Execution; commit busy, % | Disk busy, % | Reads a write | Proposal to served, ms |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 64 | 75 | 18,971 | 2.6 | 63 | 5.8 | 86; 84 | 67 | 2.1 | 667 |
+| 96 | 60 | 20,208 | 2.2 | 220 | 5.6 | 79; 80 | 61 | 1.6 | 466 |
+| 192 | 50 | 19,985 | 0.6 | 55 | 4.7 | 49; 56 | 39 | 0.8 | 198 |
+
+In the last row the median generator's read p99 was 28 ms, and two of the 28 had 181 and 311 ms. So the fleet first measures what each generator loses to its host, and leaves out the worst.
+
+**The question for 60 voters:** do they hold the load for five minutes with 64 B a document, through the cleaner's start? If not, with how much, and what fails first beyond it?
+
 ## What stands in the way
 
 Speed work stopped here, at two thirds of the write rate.
