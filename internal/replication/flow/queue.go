@@ -391,6 +391,9 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 	}
 	if q.recovery.outage > 0 {
 		q.recovery.addBlock(now, work.Sum(batch.Allowances), q.sumWorkWithoutBacklogs())
+		if now.Sub(q.recovery.start) >= maxStall {
+			q.recovery.outage = min(q.recovery.outage, q.getLongestWait(now))
+		}
 	}
 	if len(block.accountHashes) > 0 {
 		q.unexecuted = append(q.unexecuted, block)
@@ -400,6 +403,16 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		q.isOverloaded = now.Sub(q.lastOverload) < overloadPeriod
 	}
 	return batch, refusals
+}
+
+// getLongestWait returns 0 for an empty queue.
+func (q *Queue) getLongestWait(now time.Time) time.Duration {
+	for _, queued := range q.byArrival {
+		if !queued.isRemoved() {
+			return now.Sub(queued.request.arrival)
+		}
+	}
+	return 0
 }
 
 // sumWorkWithoutBacklogs omits the accounts with a backlog, which delay no other write.
@@ -437,6 +450,9 @@ func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit Bloc
 	for len(q.byPriority) > 0 && hasRoom() {
 		next := q.byPriority[0]
 		if next.hasExpired(now) {
+			if q.recovery.isChecked && next.backlogOffset == 0 && now.Sub(next.request.arrival) > burstWait {
+				q.recovery.outage = 0 // Calls that time out before the extended wait would never be refused.
+			}
 			q.remove(next, false)
 			continue
 		}
