@@ -10,19 +10,20 @@ A voter now skips the signature checks of a block at or below its highest certif
 
 1. A block skips its checks only if the replica has a verified certificate at a height H at or above it. Before the block executes, `parseWrites` passes that header to `Core.RequireHeader`, through the channel that later carries the block's own header.
 2. The core then signs no header below H, and fails for good unless its own header at H equals the certified one. A later call only raises H. A header holds the hash of the one before, so equality at H covers every root below it.
-3. A checkpoint with a certificate has been matched. One without is saved only while the disk has a later certificate (`saveNewest`). A pipeline that starts from such a one requires that header first, so a crash loses no obligation.
+3. A checkpoint with a certificate has been matched. One without is saved only while the disk has a later certificate (`selectRoot`), and only after the voter has [made the skipped checks](bugs/forged-write-reached-an-uncertified-checkpoint.md) from its log. A pipeline that starts from such a one still requires that header first.
 4. Clients, receipts, retained heights, the change stream and backups use only certified roots, as before. Every block is still committed and has its header, so none of them has a new gap.
 5. Writes that change accounts, the schema or the members act before a certificate, so they are always checked.
 
-Only a faulty leader proposes an invalid signature. The quorum ignores that write and the lagging voter applies it, so the voter fails at step 2. It then restarts from its certified checkpoint, or copies the state if it has none, and makes all checks
-until its process ends. A second divergence stops it. **So a faulty leader can make each lagging voter restart once.** If the file of certificates is lost in step 3 as well, the voter signs wrong headers, which match no other voter's, until the next certificate arrives.
+Only a faulty leader proposes an invalid signature. The quorum ignores that write and the lagging voter applies it, so the voter fails at step 2. It then restarts from its checkpoint, and makes all checks
+until its process ends. A second divergence stops it. **So a faulty leader can make each lagging voter restart once.**
 
-Only a certificate that has arrived since the start counts, because some peer then has that state. With those on disk, all voters could checkpoint a forged write after a common crash, and leave no state to copy.
-So that replay gains nothing. A faulty leader that withholds a certificate until such a replay could still cause this.
+Only a certificate that has arrived since the start counts, because some peer then has probably executed that block. With those on disk, one forged write would make all voters replay twice after a common crash.
+So that replay gains nothing.
 
 My first version relied on the core, which already signs nothing below a certificate that it has verified. But certificates also come from the disk and from membership proofs, which the core never sees.
 
-`TestLaggingVoterRecoversFromAForgedWrite` has the divergent case on real processes, and `TestVoterSignsNothingBeforeItMatchesARequiredHeader` step 2.
+`TestLaggingVoterRecoversFromAForgedWrite` has the divergent case on real processes, `TestVoterSignsNothingBeforeItMatchesARequiredHeader` step 2,
+and `TestRestartFromAnUncertifiedCheckpointRequiresTheStoredHeader` the restart of step 3.
 
 ## Overlapping the reads of several blocks
 

@@ -39,14 +39,18 @@ type checkpointer struct {
 	// stored describes the last checkpoint, without a snapshot or a schema. It is nil if that has no certificate.
 	stored atomic.Pointer[Root]
 	leases leaseTable
+	// requiresAllChecks is set by checkSkippedSignatures, until the next certified checkpoint.
+	requiresAllChecks atomic.Bool
 
-	// mutex serializes checkpoints, whose heights must ascend, and guards isClosed.
+	// mutex serializes checkpoints, whose heights must ascend, and guards the fields below.
 	mutex    sync.Mutex
 	isClosed bool
+	// checkedPosition is that of the last checkpoint, or of a later block up to which checkSkippedSignatures has found no invalid one.
+	checkedPosition consensus.Position
 }
 
 func newCheckpointer(p *pipeline) *checkpointer {
-	c := &checkpointer{pipeline: p, requests: make(chan struct{}, 1)}
+	c := &checkpointer{pipeline: p, requests: make(chan struct{}, 1), checkedPosition: p.position}
 	c.height.Store(p.position.Height)
 	return c
 }
@@ -104,6 +108,9 @@ func (c *checkpointer) run(ctx context.Context) error {
 		}
 		r.faults.delayCheckpoint(ctx)
 		c.leases.removeExpired(time.Now())
+		if err := c.checkSkippedSignatures(ctx); err != nil {
+			return err
+		}
 		err := c.saveNewest()
 		if errors.Is(err, store.ErrExpired) {
 			c.requestCheckpoint() // A newer root has replaced it.
@@ -139,21 +146,30 @@ func (c *checkpointer) getNewestCertified() *Root {
 	return c.stored.Load()
 }
 
-// saveNewest saves the newest certified root. An uncertified one cannot be the source of a state sync or a backup,
+// selectRoot returns the root for the next checkpoint, or nil. That is the newest certified one. An uncertified one cannot be the source of a state sync or a backup,
 // which may be what restores the quorum. So it is saved only to free disk space in a replay, and only if the disk
 // also has a later block with its certificate. Without a quorum, a purge and the cleaner wait.
-func (c *checkpointer) saveNewest() error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (c *checkpointer) selectRoot() (root *Root, isCertified bool) {
 	p := c.pipeline
 	if root := p.publisher.getCertified(); root != nil && root.Header.Height > c.height.Load() {
-		return c.saveLocked(root)
+		return root, true
 	}
 	latest, durableHeight := p.latest.Load(), p.certificates.durableHeight.Load()
 	if latest != nil && p.store.NeedsCheckpoint() && latest.Header.Height < durableHeight && durableHeight <= p.node.GetStatus().Height {
-		return c.saveLocked(latest)
+		return latest, false
 	}
-	return nil
+	return nil, false
+}
+
+// saveNewest saves the result of selectRoot, unless that has neither a certificate nor all of a voter's signature checks.
+func (c *checkpointer) saveNewest() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	root, isCertified := c.selectRoot()
+	if root == nil || !isCertified && c.hasUncheckedBlocksLocked() {
+		return nil
+	}
+	return c.saveLocked(root)
 }
 
 func (c *checkpointer) saveLocked(root *Root) error {
@@ -166,6 +182,12 @@ func (c *checkpointer) saveLocked(root *Root) error {
 		return err
 	}
 	c.height.Store(root.Header.Height)
+	if root.position.Height > c.checkedPosition.Height {
+		c.checkedPosition = root.position
+	}
+	if root.certificate != nil {
+		c.requiresAllChecks.Store(false)
+	}
 	c.lastDuration.Store(int64(time.Since(start)))
 	c.setStored(root.certificate, root.position, root.chain)
 	c.leases.removeExpired(time.Now())

@@ -43,6 +43,25 @@ func newTestPipeline(t *testing.T, committedHeight uint64) *pipeline {
 	return p
 }
 
+// fillUntilCheckpointIsNeeded commits changes to a state that exceeds the cache. Their evictions make the store ask for a checkpoint, as a purge does.
+func fillUntilCheckpointIsNeeded(t *testing.T, target *store.Store) {
+	random := rand.NewChaCha8([32]byte{})
+	for number := 0; !target.NeedsCheckpoint(); time.Sleep(time.Millisecond) {
+		if number > 200_000 {
+			t.Fatalf("the store needs no checkpoint: %+v", target.GetStatistics())
+		}
+		batch := target.NewBatch()
+		for end := number + 100; number < end; number++ {
+			body := make([]byte, 200)
+			_, _ = random.Read(body)
+			batch.Tree("tree", trie.Plain).Put(fmt.Appendf(nil, "%06d", number%10_000), trie.NewValue(body))
+		}
+		snapshot, err := batch.Commit()
+		requireNoError(t, err)
+		target.ExpireBefore(snapshot)
+	}
+}
+
 func TestUncertifiedRootIsCheckpointedOnlyBelowAStoredCertificate(t *testing.T) {
 	const executedHeight, committedHeight = 10, 20
 	for name, test := range map[string]struct{ certificateHeight, expectedHeight uint64 }{
@@ -54,22 +73,7 @@ func TestUncertifiedRootIsCheckpointedOnlyBelowAStoredCertificate(t *testing.T) 
 		t.Run(name, func(t *testing.T) {
 			p := newTestPipeline(t, committedHeight)
 			p.certificates.durableHeight.Store(test.certificateHeight)
-			// The evictions of changes to a state that exceeds the cache make the store ask for a checkpoint, as a purge does.
-			random := rand.NewChaCha8([32]byte{})
-			for number := 0; !p.store.NeedsCheckpoint(); time.Sleep(time.Millisecond) {
-				if number > 200_000 {
-					t.Fatalf("the store needs no checkpoint: %+v", p.store.GetStatistics())
-				}
-				batch := p.store.NewBatch()
-				for end := number + 100; number < end; number++ {
-					body := make([]byte, 200)
-					_, _ = random.Read(body)
-					batch.Tree("tree", trie.Plain).Put(fmt.Appendf(nil, "%06d", number%10_000), trie.NewValue(body))
-				}
-				snapshot, err := batch.Commit()
-				requireNoError(t, err)
-				p.store.ExpireBefore(snapshot)
-			}
+			fillUntilCheckpointIsNeeded(t, p.store)
 			root := newTestRoot(executedHeight, p.store.Latest())
 			root.chain = &checkpoint.Chain{}
 			p.latest.Store(root)

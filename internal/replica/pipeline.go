@@ -49,6 +49,8 @@ type pipeline struct {
 	commitStarts chan struct{}
 	// isSigner is set by updateSignatureChecks, and reliesOnCertificates by requireCertifiedHeader.
 	isSigner, reliesOnCertificates atomic.Bool
+	// lastSkipped is the position of the last block whose signature checks the replica has skipped as a voter, or nil. It is stored before that block executes.
+	lastSkipped atomic.Pointer[consensus.Position]
 
 	priority executionPriority
 	machine  *state.Machine

@@ -43,14 +43,16 @@ func TestVoterSkipsNoSignatureForACertificateFromBeforeItsStart(t *testing.T) {
 
 func TestOnlyTheFirstDivergenceIsBlamedOnSkippedSignatures(t *testing.T) {
 	for name, test := range map[string]struct {
-		reliesOnCertificates, hasUncertifiedCheckpoint bool
-		expected                                       error
+		reliesOnCertificates, hasUncertifiedCheckpoint, isSigner bool
+		expected                                                 error
 	}{
-		"all checks":             {false, false, certifier.ErrDiverged},
-		"skipped checks":         {true, false, errSkippedSignature},
-		"uncertified checkpoint": {true, true, store.ErrCorrupt},
+		"all checks":                            {false, false, true, certifier.ErrDiverged},
+		"skipped checks":                        {true, false, true, errSkippedSignature},
+		"uncertified checkpoint of a non-voter": {true, true, false, store.ErrCorrupt},
+		"uncertified checkpoint of a voter":     {true, true, true, errSkippedSignature},
 	} {
 		p := newTestPipeline(t, 0)
+		p.isSigner.Store(test.isSigner)
 		if p.reliesOnCertificates.Store(test.reliesOnCertificates); test.hasUncertifiedCheckpoint {
 			p.checkpointer.height.Store(1)
 		}

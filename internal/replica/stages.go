@@ -133,8 +133,8 @@ func (p *pipeline) prepareBlocks(ctx context.Context, input <-chan checkedBlock,
 		case <-ctx.Done():
 			return nil
 		}
-		if block.hasSkippedSignatures && !p.maySkipSignatures(&block.checkedBlock) {
-			p.parseWrites(&block.checkedBlock) // The replica has become a voter since.
+		if block.hasSkippedSignatures {
+			p.confirmSkippedSignatures(&block.checkedBlock)
 		}
 		start := time.Now()
 		block.changedKeys = p.replica.waiters.NewKeySet(time.Now())
