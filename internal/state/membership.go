@@ -7,6 +7,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -23,6 +24,11 @@ func LoadMembership(snapshot *store.Snapshot) ([]byte, error) {
 		return nil, fmt.Errorf("read the membership: %w", err)
 	}
 	return bytes.Clone(value.GetPart(0).Data), nil
+}
+
+// GetRestoreKeys returns, by tree name, the only key that LoadMembership, ReplaceMembership and RestartChangeStream use in each tree.
+func GetRestoreKeys() map[string][]byte {
+	return map[string][]byte{membershipTree: []byte(membershipKey), changes.Tree: []byte(changes.StatusKey)}
 }
 
 // ReplaceMembership commits document as the membership document, outside of any block, for a restore.

@@ -50,6 +50,9 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 	if err := c.appendRecords(); err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
+	if s.partial != nil {
+		return s.partial.commitCheckpoint(s.segments, c.state)
+	}
 	needed := c.state.MeasureSegments()
 	removed := slices.DeleteFunc(c.emptySegments, func(number uint32) bool {
 		_, isNeeded := needed[number]

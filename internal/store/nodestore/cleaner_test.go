@@ -156,7 +156,7 @@ func TestCleanerKeepsTheFilesWithinASmallDisk(t *testing.T) {
 			t.Fatalf("the files have %d bytes after round %d, expected at most the disk's %d", diskBytes, round, fs.totalBytes)
 		}
 	}
-	if writtenBytes := store.GetStatistics().WrittenBytes; int64(writtenBytes) < 2*fs.totalBytes {
+	if writtenBytes := store.GetStatistics().WrittenBytes; writtenBytes < 2*fs.totalBytes {
 		t.Errorf("the store wrote %d bytes, expected at least twice the disk's %d", writtenBytes, fs.totalBytes)
 	}
 }

@@ -26,6 +26,11 @@ func Open(directory string, options engine.Options) (*Store, error) {
 
 // OpenContext is Open whose load and repair of the index end with ctx.
 func OpenContext(ctx context.Context, directory string, options engine.Options) (*Store, error) {
+	return openPartitions(ctx, directory, options, nil)
+}
+
+// openPartitions loads the partitions that partial selects, or all if that is nil.
+func openPartitions(ctx context.Context, directory string, options engine.Options, partial *partialIndex) (*Store, error) {
 	options = resolveOptions(options)
 	segments, err := openSegments(directory, options)
 	if err != nil {
@@ -33,7 +38,7 @@ func OpenContext(ctx context.Context, directory string, options engine.Options) 
 	}
 	reads := new(engine.ReadScheduler)
 	s := &Store{
-		options: options, limits: getLimits(options), segments: segments,
+		options: options, limits: getLimits(options), segments: segments, partial: partial,
 		indexStreams: indexlog.Streams{First: segments.NewIndexStream(), Later: segments.NewIndexStream()},
 		hotStream:    segments.NewStream(), evictedStream: segments.NewStream(), coldStream: segments.NewStream(),
 		commitReaders: reads.NewPool(5), executionReaders: reads.NewDependentPool(4), proverReaders: reads.NewQueryPool(7),
@@ -60,9 +65,11 @@ func OpenContext(ctx context.Context, directory string, options engine.Options) 
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), segments.Close())
 	}
 	s.raiseLeafLimit()
-	s.workers.Go(func() { s.repairer.run(s.background) })
 	s.workers.Go(func() { s.evictor.run(s.background) })
-	s.workers.Go(func() { s.cleaner.run(s.background) })
+	if partial == nil {
+		s.workers.Go(func() { s.repairer.run(s.background) })
+		s.workers.Go(func() { s.cleaner.run(s.background) })
+	}
 	return s, nil
 }
 
@@ -71,6 +78,9 @@ func (s *Store) loadIndex() error {
 	state, err := indexlog.DecodeState(s.segments.GetState())
 	if err != nil {
 		return err
+	}
+	if s.partial != nil {
+		state = s.partial.selectPartitions(state)
 	}
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.GOMAXPROCS(0)) // Half of them wait for the disk.

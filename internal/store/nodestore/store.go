@@ -46,6 +46,8 @@ type Store struct {
 	options  engine.Options
 	limits   Limits
 	segments *segment.Set
+	// partial is nil unless UpdateKeys has opened the store.
+	partial *partialIndex
 	// Records with similar lifetimes share a stream: partitions, the cached leaves that a checkpoint saves, evicted
 	// leaves, and leaves that outlived a segment.
 	indexStreams                         indexlog.Streams

@@ -121,44 +121,48 @@ func importBackup(ctx context.Context, input *restoreInput, roster *membership.R
 	if err != nil {
 		return position, err
 	}
-	store, err := store.Open(incoming, store.Options{})
-	if err != nil {
-		return position, err
+	root, err := store.UpdateKeys(incoming, store.Options{}, state.GetRestoreKeys(), func(target *store.Store) ([]byte, error) {
+		restored, err := updateRestoredState(target, metadata, roster, genesis)
+		if err != nil {
+			return nil, err
+		}
+		position = restored.Position
+		return restored.Encode(), nil
+	})
+	if err == nil {
+		roster.RestoreDigest = checkpoint.HashInitialState(position, root)
 	}
-	position, err = writeRestoredCheckpoint(store, metadata, roster, genesis)
-	return position, errors.Join(err, store.Close())
+	return position, err
 }
 
-// writeRestoredCheckpoint gives the store and roster the same members, and replaces the store's metadata.
+// updateRestoredState gives the store and roster the same members, and returns the store's new metadata.
 // Clients may have followed every change in roster, so the later ones are added to the backup's state.
 // It uses no field of backup.Position that the backup's certificate does not cover.
-func writeRestoredCheckpoint(store *store.Store, backup *checkpoint.Metadata, roster *membership.Roster, genesis *checkpoint.Chain) (position consensus.Position, err error) {
+func updateRestoredState(store *store.Store, backup *checkpoint.Metadata, roster *membership.Roster, genesis *checkpoint.Chain) (*checkpoint.Metadata, error) {
 	if err := mergeChanges(store, roster); err != nil {
-		return position, err
+		return nil, err
 	}
-	snapshot, err := state.RestartChangeStream(store, roster.RestoreHeight)
-	if err != nil {
-		return position, err
+	if _, err := state.RestartChangeStream(store, roster.RestoreHeight); err != nil {
+		return nil, err
 	}
 	roster.AddTransitions(backup.Transitions)
 	transitions, err := roster.ListTransitions()
 	if err != nil {
-		return position, err
+		return nil, err
 	}
 	if _, err := genesis.Extend(transitions...); err != nil {
-		return position, fmt.Errorf("%s: %w", membership.RosterFileName, err)
+		return nil, fmt.Errorf("%s: %w", membership.RosterFileName, err)
 	}
 	activeCount := roster.GetCertifiedChangeCount()
 	active, err := roster.Genesis.Apply(roster.Changes[:activeCount])
 	if err != nil {
-		return position, err
+		return nil, err
 	}
-	position, err = newGenesisPosition(active, consensus.Genesis{Height: roster.RestoreHeight, Timestamp: backup.Position.Timestamp, ChangeCount: uint64(activeCount)})
+	position, err := newGenesisPosition(active, consensus.Genesis{Height: roster.RestoreHeight, Timestamp: backup.Position.Timestamp, ChangeCount: uint64(activeCount)})
 	if err != nil {
-		return position, err
+		return nil, err
 	}
-	roster.RestoreDigest = checkpoint.HashInitialState(position, snapshot.Root())
-	return position, store.Checkpoint(snapshot, (&checkpoint.Metadata{Position: position, Transitions: transitions}).Encode())
+	return &checkpoint.Metadata{Position: position, Transitions: transitions}, nil
 }
 
 // mergeChanges gives the longer list of changes to both the store and roster.
