@@ -238,10 +238,14 @@ func (r *request) growBody(transfers *budget, deadline time.Time, body *upload) 
 	if r.bodyReservation != nil {
 		r.bodyReservation.pauseUpload()
 	}
-	// The request is incomplete, so its connection can be replaced like one that waits for the client.
-	r.connection.beginClientWait()
-	defer r.connection.endClientWait()
-	grown, err := transfers.reserveUpload(r.connection.ctx, deadline, 2*len(r.body), body)
+	// Only a wait releases the task, because each further admission takes a round of all flows.
+	grown, err := transfers.reserveUpload(r.connection.ctx, time.Time{}, 2*len(r.body), body)
+	if err != nil {
+		// The request is incomplete, so its connection can be replaced like one that waits for the client.
+		r.connection.beginClientWait()
+		grown, err = transfers.reserveUpload(r.connection.ctx, deadline, 2*len(r.body), body)
+		r.connection.endClientWait()
+	}
 	if err != nil {
 		return err
 	}

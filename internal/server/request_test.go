@@ -117,11 +117,22 @@ func TestUploadThatWaitsForMemoryCanBeReplacedAtTheConnectionLimit(t *testing.T)
 }
 
 // stubAdmission returns err from each Acquire.
-type stubAdmission struct{ err error }
+type stubAdmission struct {
+	err          error
+	releaseCount int
+}
 
 func (a *stubAdmission) Acquire() error { return a.err }
 
-func (*stubAdmission) Release() {}
+func (a *stubAdmission) Release() { a.releaseCount++ }
+
+func TestUploadKeepsItsAdmissionUntilItWaits(t *testing.T) {
+	c, _ := openTestConnection(t, startTestPoller(t))
+	admission, r := &stubAdmission{}, newUploadRequest(t, c, "Content-Length: 900000", bytes.NewReader(make([]byte, 900_000)))
+	if err := r.readBody(newBudget(4*api.MaxRequestBytes), admission); err != nil || admission.releaseCount != 1 {
+		t.Errorf("an upload without a wait has error %v after %d releases, expected no error and 1", err, admission.releaseCount)
+	}
+}
 
 func TestLargeBodyIsNeitherKeptNorReservedBeforeItsAdmission(t *testing.T) {
 	c, _ := openTestConnection(t, startTestPoller(t))
