@@ -184,11 +184,37 @@ Large reads [waited for memory before their admission](bugs/large-reads-were-ser
 The first, second and fourth were rejected by reasoning.
 
 With `benchmarks/floods.sh` on one vCPU of the busy guest for 15 s, 2 of a capacity of 52 a second were answered within 1 s before, and 39 of 48 after. The median answer fell from 8.0 to 0.23 s.
+Two runs of 60 s had 50 of 80 and 30 of 52, with hardly a late answer and no failed call of the other client. **That is 58 to 62%, below the target.** I did not find where the rest goes.
+
+## Result lookups on one core
+
+A flood of lookups of 2,000 results loses its goodput in three ways. The figures are from two profiles on one vCPU:
+
+- **Each doubling of a body [released its task](bugs/upload-queued-at-each-growth.md)**, and each further admission takes a round of 32 flows. That is fixed.
+- **The flood's handshakes** took 32% of the core about 10 s after its start, while it was opening its 2,048 connections. After 30 s they were negligible, so short runs suffer most.
+- **With 2,048 queued uploads**, the collector took 15%, and receiving requests 13%, most of which are then refused. The lookups had 40%.
+
+Lookups of 150 results have a small body, and got 70% in one run of 15 s without any change.
+
+## Other clients at the connection limit
+
+Feeds flooded one vCPU for 25 s. Each row is one run, and none is a fix:
+
+| Variant | Answered within 1 s | The other client's failed writes | Their p99, s |
+|---|--:|--:|--:|
+| As it is | 69% | 219 of 5,497 | 8.8 |
+| The other client uses the Go SDK's own transport, which negotiates HTTP/2 | 77% | 0 of 5,300 | 2.3 |
+| [Typed refusals](prototypes/admission-queue-limit.patch) keep the queue to half of `max_connections` | 77% | 0 of 5,378 | 7.3 |
+
+- **The failures need HTTP/1.1**, which `proofjoin bench` uses. Its reads and writes share one pool, so reads that wait in the flood's flows can hold every connection that it has. An HTTP/2 stream replaces an overdue request without an accept.
+- **The limit of the queue was not kept.** It refuses the whole excess, which is affordable at 1,400 feeds/s from disk, but [not for a feed from memory](overload-control.md). The flood still had 857 failed calls a second, and the writes stayed slow.
+- **Accepting every connection** was not built. Nothing tells the other client from the flood before its request, so each accept would cost a handshake.
+- **Not tried:** a separate pool of HTTP/1.1 connections for the writes of a client.
 
 ## What remains
 
-- **A flood that holds every connection fails calls that need a new one.** No request is known before its accept. A client whose own reads are of the flood's kind loses its connections with them, and then its writes fail too.
-- **Large bodies get 14 to 82%.** In a profile on one vCPU, the flood's checks had a third of the time and the collector an eighth. I did not find the rest.
+- **A flood that holds every connection fails calls that need a new one.** No request is known before its accept. An HTTP/1.1 client whose own reads are of the flood's kind loses its connections with them, and then its writes fail too.
+- **On one vCPU, large queries get about 60%, and lookups of 2,000 results 41 to 61%.** Batches of unknown writes had 25 to 49%, and were not run again. Their checks had a third of the time, and the collector an eighth.
 - **Small writes of unknown keys from many addresses** share the flows of honest writes, which only the account's lookup tells apart.
 - **From memory, reads keep a quarter** beside a write overload.
 - **Limits that are still separate.** A round of signature checks has batches for three quarters of the processors, each of which is now a task.
