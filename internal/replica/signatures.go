@@ -51,6 +51,7 @@ func (p *pipeline) confirmSkippedSignatures(block *checkedBlock) {
 		p.parseWrites(block)
 	}
 	if block.hasSkippedSignatures && p.isSigner.Load() {
+		p.requireCertifiedHeader() // The one that a non-voter has required may be below block.
 		p.lastSkipped.Store(new(block.Position))
 	}
 }

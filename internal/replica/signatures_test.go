@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"crypto/rand"
 	"errors"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/certifier"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/store"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
@@ -60,5 +65,45 @@ func TestOnlyTheFirstDivergenceIsBlamedOnSkippedSignatures(t *testing.T) {
 		if !errors.Is(first, test.expected) || !errors.Is(second, certifier.ErrDiverged) {
 			t.Errorf("%s: the errors are %v and %v, expected %v and %v", name, first, second, test.expected, certifier.ErrDiverged)
 		}
+	}
+}
+
+// startTestCertifier gives p a certifier with one signer, and returns the channel of its failure.
+func startTestCertifier(t *testing.T, p *pipeline) (*certificate.SignerSet, <-chan error) {
+	key, err := certificate.GenerateKey(rand.Reader)
+	requireNoError(t, err)
+	signers, err := certificate.NewSignerSet(0, 1, []certificate.Signer{{PublicKey: key.PublicKey(), Proof: key.ProvePossession()}})
+	requireNoError(t, err)
+	failure := make(chan error, 1)
+	p.certifier, err = certifier.Start(certifier.Config{
+		Key: key, SignerSet: signers, RecordPath: filepath.Join(t.TempDir(), "signed"), Send: func(...relay.Message) {},
+		FindNextHop: func(leader uint32) uint32 { return leader }, OnCertificate: func(*certificate.Certificate) {}, OnFailure: func(err error) { failure <- err },
+	})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, p.certifier.Close()) })
+	return signers, failure
+}
+
+func TestPromotedVoterRequiresTheCertificateOfAnUncheckedBlock(t *testing.T) {
+	p := newTestPipeline(t, 0)
+	p.replica.intake = newIntake(certificate.ClusterID{}, 0)
+	signers, failure := startTestCertifier(t, p)
+	header := certificate.Header{Height: 10, NextSignerSetHash: signers.Hash()}
+	block := &checkedBlock{Block: consensus.Block{Position: consensus.Position{Height: header.Height}}, content: &state.Block{Writes: [][]byte{{0}}}}
+	p.parseWrites(block)
+	p.certificates.highest.Store(&certificate.Certificate{Header: header})
+	p.isSigner.Store(true)
+	if p.confirmSkippedSignatures(block); !block.hasSkippedSignatures {
+		t.Fatal("hasSkippedSignatures is false, expected true for a certified block")
+	}
+	header.StateRoot[0] ^= 1
+	p.certifier.Executed(header, signers, false)
+	var err error
+	select {
+	case err = <-failure:
+	case <-time.After(15 * time.Second):
+	}
+	if !errors.Is(err, certifier.ErrDiverged) {
+		t.Errorf("another root than the certified one gave the error %v, expected %v", err, certifier.ErrDiverged)
 	}
 }
