@@ -59,7 +59,7 @@ The first row overstates the gain, because each pooled reader of its old side al
 The disk was not the limit there, at 64,000 reads/s.
 
 **Two further runs with 2,400 MiB took only 2,510 and 3,611 writes/s**, of 50,000 offered, and are not in the table. Each continued on the first one's directory, a minute after a `kill -9`.
-Only 3 and 4 pairs of turns had writes in both, while the replica took 5.2 cores and a feed 1.8 ms. The cause was not traced. Three such restarts on 2 or 3 cores, at smaller scales, did not repeat it.
+Only 3 and 4 pairs of turns had writes in both, while the replica took 5.2 cores and a feed 1.8 ms. The cause was not traced, but was probably [a recovery that never ended](bugs/expired-writes-hid-an-overload.md). Three such restarts on 2 or 3 cores, at smaller scales, did not repeat it.
 That build was 0af65403 with the switches, so it had the first memory loan and lacked 2d88d351 and b433cba8.
 
 The buffers are one arena of 16 MiB for the process, of which only the used huge pages are resident. Before, 34 MB of the Go heap were aligned buffers, those of writes included.

@@ -33,7 +33,7 @@ The first probably also explains the single requests that timed out with option 
 So the credit's decay is gone, but the addition to the wait remains, and the check has two constants. For its first seconds a cold half load and a warm full one are the same, so no rule on arrival can separate them.
 
 The rule needs cheap hedges, which bring each write about four times. So the intake now skips the checks of a write that another request holds, and the model charges such a hedge 0.05 of a write, not 0.3.
-That 0.05 is an estimate: all of the intake but the signatures takes 2.8% of the baseline's profile. The change's own gain on real processes was not measured.
+That 0.05 was an estimate, and [too low](#the-cost-of-a-hedge). The change's own gain on real processes was not measured.
 
 Idle runs, with the new client on both sides. The capacity is about 3,700 writes/s, and a kill for 5 s is an outage of 7.7 s for one voter and 6 to 7 s for four. A cell has the failed calls, and the time of the last after `/ready`:
 
@@ -47,6 +47,24 @@ With a `write_cost` of 1 ms, one voter at 95% ended its failures at 9.0, 9.2, 9.
 
 **What remains.** The SDKs retry for 4 s after the check, so there is no margin to the 10 s. A backlog below the limit is kept, and is refused late if it grows. And the check can fail calls that a steady
 machine would have served, as the second option shows.
+
+The extended wait could also [outlast its backlog](bugs/expired-writes-hid-an-overload.md), which two more rules now prevent.
+
+## The cost of a hedge
+
+One voter on one vCPU took 3,000 writes/s, with the data above. Its CPU profile of 15 s has 10.45 s of samples. The signatures and the validation, which a hedge skips, are 9.7%.
+The rest of a request is 9.0%: HTTP, the headers, the keys, forwarding, the queue, the wait and the receipt. That is from one profile of first requests. A hedge finds its accounts cached, and most get no receipt, so it probably costs a little less.
+
+| The model's share of a first request; of a hedge | Failed calls at half of the capacity, after 7 s with a cold cache |
+|---|--:|
+| 0.3; 0.05, as estimated | 0 |
+| 0.3; 0.07 | 699 |
+| 0.3; 0.1 | 746 |
+| **0.19; 0.09, as measured** | 0 |
+
+`TestCrashAtHalfTheCapacityFailsNoCall` now has both measured shares. The other scenarios keep 0.3, which stands for cheaper writes, and `TestKnownIssueCrashAtHalfTheCapacityFailsCheapWrites` shows their failures.
+The check causes them: with 0.3 and 0.08, a `maxDrainTime` of 8 s fails none, and the failures near the capacity still end at 10 s, with one seed. I left it at 6 s, because a real cluster might then keep the backlog of 7 s
+at 95%, and those runs were not repeated.
 
 ## Three times the capacity
 

@@ -45,6 +45,7 @@ func newCrash(load float64, outage time.Duration, coldSlowdown float64) closedLo
 
 func TestCrashAtHalfTheCapacityFailsNoCall(t *testing.T) {
 	for _, model := range []closedLoop{newCrash(0.5, 4*time.Second, 2), newCrash(0.5, 7*time.Second, 2), newCrash(0.5, 8*time.Second, 1.5)} {
+		model.signatureShare = largeAppSignatureShare
 		for seed := range uint64(loopSeedCount) {
 			if result := model.run(seed); result.failedCount > 0 {
 				t.Errorf("%+v, seed %d: the result is %+v, expected no failure", model, seed, result)

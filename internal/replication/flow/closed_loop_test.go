@@ -24,7 +24,9 @@ const (
 	lastingOverloadTime = 3 * time.Second
 	// loopSignatureShare is the part of a write's time that its signature check takes. A retry repeats it. A hedge
 	// takes only loopHedgeShare, because the intake still holds the write.
-	loopSignatureShare, loopHedgeShare = 0.3, 0.05
+	loopSignatureShare = 0.3
+	// A profile of large-app.json gave these shares for a hedge and a first request; see journal/outage-backlog.md.
+	loopHedgeShare, largeAppSignatureShare = 0.09, 0.19
 )
 
 // closedLoop is a model with what clusterModel omits: the Queue and a Gate, clients that retry as docs/spec/transport.md
@@ -41,6 +43,15 @@ type closedLoop struct {
 	// All voters are down from changeTime on for outage. Their execution then takes coldSlowdown times as long, which falls to 1 within coldTime.
 	outage, coldTime time.Duration
 	coldSlowdown     float64
+	// laterLoad, unless 0, replaces load from laterLoadDelay after the end of the outage.
+	laterLoad      float64
+	laterLoadDelay time.Duration
+	// signatureShare, unless 0, replaces loopSignatureShare.
+	signatureShare float64
+	// timeout is that of a call, or 0 for callTimeout.
+	timeout time.Duration
+	// slotCount, unless 0, limits the calls in flight. The others wait in order, while their timeouts run.
+	slotCount int
 	// The rate and the latency are those from changeTime to end.
 	end time.Duration
 }
@@ -50,7 +61,8 @@ type loopResult struct {
 	share float64
 	// maxLatency is from a proposal to its certificate. lastFailure is relative to the end of the outage.
 	maxLatency, lastFailure time.Duration
-	failedCount             int
+	// timeoutCount is a part of failedCount.
+	failedCount, timeoutCount int
 }
 
 type loopCall struct {
@@ -94,6 +106,7 @@ type loopRun struct {
 
 func (m closedLoop) run(seed uint64) loopResult {
 	m.voterCount, m.quorum, m.interval = cmp.Or(m.voterCount, 1), cmp.Or(m.quorum, 1), cmp.Or(m.interval, testInterval)
+	m.timeout, m.signatureShare = cmp.Or(m.timeout, callTimeout), cmp.Or(m.signatureShare, loopSignatureShare)
 	r := &loopRun{closedLoop: m, random: rand.New(rand.NewPCG(seed, 1)), bySigner: map[string]*loopCall{}, lastRefusal: -time.Hour}
 	for r.now = tickInterval; r.now < m.end; r.now += tickInterval {
 		if m.outage > 0 && changeTime <= r.now && r.now < changeTime+m.outage {
@@ -108,15 +121,20 @@ func (m closedLoop) run(seed uint64) loopResult {
 }
 
 func (r *loopRun) tickClients() {
-	for range int(2*r.random.Float64()*r.load*loopCapacity*tickInterval.Seconds() + r.random.Float64()) {
+	load := r.load
+	if r.laterLoad > 0 && r.now >= changeTime+r.outage+r.laterLoadDelay {
+		load = r.laterLoad
+	}
+	for range int(2*r.random.Float64()*load*loopCapacity*tickInterval.Seconds() + r.random.Float64()) {
 		call := &loopCall{data: encodeWrites(fmt.Sprint(len(r.bySigner)))[0], start: r.now}
 		r.open, r.bySigner[string(write.PeekSigner(call.data))] = append(r.open, call), call
 	}
+	inFlightCount := 0
 	r.open = slices.DeleteFunc(r.open, func(call *loopCall) bool {
 		if r.loopLeader == nil && call.requestEnd > r.now {
 			call.requestEnd, call.nextAttempt = 0, r.now
 		}
-		if r.now >= call.nextAttempt {
+		if r.now >= call.nextAttempt && (r.slotCount == 0 || call.requestEnd > r.now || inFlightCount < r.slotCount) {
 			r.startAttempt(call)
 		}
 		switch isWaiting := call.requestEnd > r.now; {
@@ -124,8 +142,14 @@ func (r *loopRun) tickClients() {
 			if r.gate.AddResults(toTime(r.now), [][]byte{call.data}); r.now >= changeTime {
 				r.result.share++
 			}
-		case r.now >= call.start+callTimeout || !isWaiting && call.nextAttempt == endTime:
+		case r.now >= call.start+r.timeout || !isWaiting && call.nextAttempt == endTime:
 			r.result.failedCount, r.result.lastFailure = r.result.failedCount+1, r.now-changeTime-r.outage
+			if r.now >= call.start+r.timeout {
+				r.result.timeoutCount++
+			}
+		case isWaiting:
+			inFlightCount++
+			return false
 		default:
 			return false
 		}
@@ -141,14 +165,14 @@ func (r *loopRun) startAttempt(call *loopCall) {
 	case !r.gate.MayAdmit(now, writes) || !r.gate.Admit(now, writes):
 		r.scheduleRetry(call)
 	default:
-		share := loopSignatureShare
+		share := r.signatureShare
 		if call.requestEnd > r.now {
 			share = loopHedgeShare
 		}
 		r.signatureTime = min(r.signatureTime+time.Duration(share*float64(time.Second)/loopCapacity), time.Second)
 		call.requestEnd, call.nextAttempt = r.now+loopRequestTimeout, r.now+loopHedgeDelay
 		if !call.isCertified {
-			origin := Origin{RequestID: uint64(len(r.calls)), Deadline: toTime(call.start + callTimeout), IsLimited: r.gate.IsLimiting(now)}
+			origin := Origin{RequestID: uint64(len(r.calls)), Deadline: toTime(call.start + r.timeout), IsLimited: r.gate.IsLimiting(now)}
 			r.calls = append(r.calls, call)
 			r.applyRefusals(r.queue.Add(now, origin, Batch{Writes: writes, Allowances: []work.Units{loopAllowance}}, KeyIndexes{}))
 		}
@@ -211,7 +235,7 @@ func (r *loopRun) tickLeader() {
 func (r *loopRun) proposeBlock(batch Batch) {
 	block := loopBlock{modelEvent: modelEvent{proposed: r.now, allowance: work.Sum(batch.Allowances)}}
 	r.window.AddProposal(toTime(r.now), r.now.Microseconds(), block.allowance, false)
-	executionTime := float64(len(batch.Writes)) * (1 - loopSignatureShare) * float64(time.Second) / loopCapacity
+	executionTime := float64(len(batch.Writes)) * (1 - r.signatureShare) * float64(time.Second) / loopCapacity
 	if sinceRestart := r.now - changeTime - r.outage; sinceRestart >= 0 && sinceRestart < r.coldTime {
 		executionTime *= r.coldSlowdown - (r.coldSlowdown-1)*float64(sinceRestart)/float64(r.coldTime)
 	}

@@ -119,7 +119,7 @@ type BlockLimit struct {
 //
 // Invariants:
 //   - Until Clear, every write of a request is either proposed or refused to that request, and not both. One
-//     whose calls have all timed out is dropped instead.
+//     whose calls have all timed out is dropped instead, and still counts toward an overload; see expiry.go.
 //   - A write is queued once and keeps its position, however many requests bring it.
 //   - The writes of an account are proposed in order of arrival, unless one is refused or deferred.
 //     Those of its recovery key count as another account's.
@@ -147,6 +147,8 @@ type termState struct {
 	accounts   map[uint64]accountState
 	byteCount  int
 	allowance  work.Units
+	// expiredWork is the allowances that dropExpired has counted since the last overload, or since no write without a backlog was queued.
+	expiredWork work.Units
 	// proposedOffset is the highest backlogOffset that has been proposed.
 	lastArrivalNumber, proposedOffset int64
 	// unexecuted holds the blocks with writes whose deferrals are still unknown, oldest first.
@@ -163,7 +165,7 @@ type termState struct {
 	// proposed maps the hashes of the writes proposed since proposedSince, and in the period before, to their arrival numbers.
 	proposed      [2]map[uint64]int64
 	proposedSince time.Time
-	// lastOverload is the time of the last refusal that was not IsAccountOnly, or of a later request that IsLimited.
+	// lastOverload is the time of the last startOverload, or of a later request that IsLimited.
 	isOverloaded              bool
 	lastOverload, lastRefusal time.Time
 }
@@ -390,10 +392,10 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		batch = q.takeByPriority(now, block, limit, maxBytes)
 	}
 	if q.recovery.outage > 0 {
-		q.recovery.addBlock(now, work.Sum(batch.Allowances), q.sumWorkWithoutBacklogs())
-		if now.Sub(q.recovery.start) >= maxStall {
-			q.recovery.outage = min(q.recovery.outage, q.getLongestWait(now))
-		}
+		q.recovery.addBlock(now, work.Sum(batch.Allowances), q.sumWorkWithoutBacklogs(), q.getLongestWait(now))
+	}
+	if q.expiredWork > 0 {
+		q.checkExpiredWork(now)
 	}
 	if len(block.accountHashes) > 0 {
 		q.unexecuted = append(q.unexecuted, block)
@@ -450,10 +452,7 @@ func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit Bloc
 	for len(q.byPriority) > 0 && hasRoom() {
 		next := q.byPriority[0]
 		if next.hasExpired(now) {
-			if q.recovery.isChecked && next.backlogOffset == 0 && now.Sub(next.request.arrival) > burstWait {
-				q.recovery.outage = 0 // Calls that time out before the extended wait would never be refused.
-			}
-			q.remove(next, false)
+			q.dropExpired(now, next)
 			continue
 		}
 		if held.hasAccountOf(next) || q.mayOvertake(next) {
@@ -513,7 +512,7 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 			}
 			q.remove(queued, true)
 			if q.lastRefusal = now; !isAccountOnly {
-				q.isOverloaded, q.lastOverload, q.recovery.outage = true, now, 0
+				q.startOverload(now)
 			}
 		}
 	}
@@ -521,6 +520,11 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 	q.byArrival = q.byArrival[oldCount-len(spared):]
 	copy(q.byArrival, spared)
 	return refusals
+}
+
+// startOverload shortens the wait to overloadWait, or prolongs that state.
+func (q *Queue) startOverload(now time.Time) {
+	q.isOverloaded, q.lastOverload, q.recovery.outage, q.expiredWork = true, now, 0, 0
 }
 
 // remove takes an entry out of the queue. A backlog lasts until the account has no queued write, so that no

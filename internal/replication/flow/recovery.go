@@ -25,7 +25,9 @@ const (
 // after the outage, and refused if it takes over maxDrainTime at the rate of the last burstWait.
 // See journal/outage-backlog.md.
 //
-// Invariant: the extension does not shrink with time, so a backlog that has passed the check is refused only if it grows.
+// Invariant: from maxStall on, the extension is at most the least value that the longest wait has had since. So a backlog that has passed
+// the check is refused once it grows by burstWait, or when a call times out in it. An extension that outlasted its
+// backlog would let calls time out before their refusal, and no Gate would limit them.
 type recovery struct {
 	// lastCertificate is zero before the first.
 	lastCertificate time.Time
@@ -50,13 +52,16 @@ func (r *recovery) addCertificate(now time.Time) {
 }
 
 // addBlock takes the allowances of each block that had room, and those that it has left of the accounts without a backlog.
-func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units) {
+// longestWait is that of any write that it has left.
+func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units, longestWait time.Duration) {
 	elapsed := now.Sub(r.start)
 	if r.sampledWork += blockWork; elapsed <= drainCheckDelay-burstWait {
 		r.sampleStart, r.sampledWork = now, 0
 	}
-	if queuedWork == 0 && elapsed >= maxStall { // Until then, the backlog may still be at the clients or in an intake.
-		r.outage = 0
+	if elapsed >= maxStall { // Until then, the backlog may still be at the clients or in an intake.
+		if r.outage = min(r.outage, longestWait); queuedWork == 0 {
+			r.outage = 0
+		}
 	}
 	if elapsed >= drainCheckDelay && !r.isChecked {
 		r.isChecked = true
@@ -64,4 +69,13 @@ func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units) {
 			r.outage = 0
 		}
 	}
+}
+
+// addExpiredWrite takes the wait of a dropped write whose account has no backlog. It reports whether that
+// write counts toward an overload. Until the check none does, because the outage has used up the timeouts of its calls.
+func (r *recovery) addExpiredWrite(wait time.Duration) (isCounted bool) {
+	if r.isChecked && wait > burstWait {
+		r.outage = 0
+	}
+	return r.outage == 0 || r.isChecked
 }

@@ -53,3 +53,37 @@ func TestBacklogOfAnOutageIsRefusedEarlyOrNotAtAll(t *testing.T) {
 		}
 	}
 }
+
+// newDriverAfterOutage returns a queueDriver whose next certificate ends an outage of maxStall.
+func newDriverAfterOutage() *queueDriver {
+	d := newQueueDriver()
+	d.ReportCertificate(d.now)
+	d.now = d.now.Add(maxStall)
+	return d
+}
+
+func TestExtendedWaitShrinksWithTheBacklog(t *testing.T) {
+	// The queue is never empty, but its wait is 0.2 s until the load doubles at 10 s.
+	getLoad := func(elapsed time.Duration) int {
+		if elapsed == 0 {
+			return 300
+		}
+		return newPulse(0, 10*time.Second, 100, 200)(elapsed)
+	}
+	if elapsed := newDriverAfterOutage().measureTimeToRefusal(time.Minute, getLoad); elapsed < 12*time.Second || elapsed > 14*time.Second {
+		t.Errorf("the first refusal is after %v, expected about 13s, when the wait has grown by burstWait", elapsed)
+	}
+}
+
+func TestExpiryAfterTheCheckEndsTheExtendedWait(t *testing.T) {
+	// The backlog of 3 s passes the check, and grows by a tenth of the capacity until the calls of 3.7 s expire.
+	getLoad := func(elapsed time.Duration) int {
+		if elapsed == 0 {
+			return 3000
+		}
+		return 110
+	}
+	if elapsed := newDriverAfterOutage().measureTimeToRefusal(3700*ms, getLoad); elapsed < maxStall || elapsed > 12*time.Second {
+		t.Errorf("the first refusal is after %v, expected from 7s to 12s, with the first expiry", elapsed)
+	}
+}

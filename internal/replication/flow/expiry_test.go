@@ -1,0 +1,60 @@
+package flow
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The load is twice the capacity from 4.5 s after the outage. Without refusals, no failure is other than a timeout.
+func TestOverloadIsRefusedWhateverTimeTheCallsHaveLeft(t *testing.T) {
+	for _, model := range []closedLoop{
+		{outage: 7 * time.Second, timeout: 5 * time.Second},
+		{outage: 7 * time.Second, timeout: 2 * time.Second},
+		{outage: 7 * time.Second, slotCount: 900},
+		{outage: 7 * time.Second, slotCount: 600},
+		{timeout: 1200 * ms},
+		{slotCount: 400},
+	} {
+		model.load, model.laterLoad, model.laterLoadDelay, model.end = 0.1, 2, 4500*ms, changeTime+45*time.Second
+		for seed := range uint64(loopSeedCount) {
+			if result := model.run(seed); result.share < 0.55 || 3*result.timeoutCount > result.failedCount {
+				t.Errorf("%+v, seed %d: the result is %+v, expected a share of 0.55 and at most a third of the failures to be timeouts", model, seed, result)
+			}
+		}
+	}
+}
+
+// measureTimeToRefusal returns when d first refuses a write, or a minute if it does not. In each testInterval,
+// getLoad writes arrive with timeout, and a block takes 100.
+func (d *queueDriver) measureTimeToRefusal(timeout time.Duration, getLoad func(elapsed time.Duration) int) (elapsed time.Duration) {
+	for ; elapsed < time.Minute; elapsed += testInterval {
+		for _, name := range listNames(fmt.Sprint(elapsed), getLoad(elapsed)) {
+			d.addCall(timeout, name)
+		}
+		if _, refused := d.takeAfter(testInterval, 100); len(refused) > 0 {
+			break
+		}
+	}
+	return elapsed
+}
+
+func TestShortTimeoutsDoNotChangeWhenAnOverloadIsRefused(t *testing.T) {
+	for _, load := range []int{110, 200, 500} {
+		getLoad := func(time.Duration) int { return load }
+		expected := newQueueDriver().measureTimeToRefusal(time.Minute, getLoad)
+		for _, timeout := range []time.Duration{500 * ms, time.Second, 1400 * ms} {
+			if actual := newQueueDriver().measureTimeToRefusal(timeout, getLoad); (actual - expected).Abs() > expected/4 {
+				t.Errorf("load %d, timeout %v: the first refusal is after %v, expected about %v", load, timeout, actual, expected)
+			}
+		}
+	}
+}
+
+func TestExpiredWritesOfBurstsCauseNoRefusal(t *testing.T) {
+	// Each burst would wait for up to 1 s, and drains within its period of 5 s.
+	getLoad := func(elapsed time.Duration) int { return newPulse(0, time.Second, 200, 50)(elapsed % (5 * time.Second)) }
+	if elapsed := newQueueDriver().measureTimeToRefusal(500*ms, getLoad); elapsed < time.Minute {
+		t.Errorf("the first refusal is after %v, expected none", elapsed)
+	}
+}
