@@ -19,8 +19,6 @@ import (
 type file struct {
 	vfs.File
 	number uint32
-	// fd is the result of Fd, whose call would miss the CPU cache three times in each read.
-	fd uintptr
 	// createdAt is Set.writtenBytes at the creation of the file, which is 0 for one that Open found.
 	createdAt int64
 	// hasUnlistedBytes means that the file is longer than Open found in the manifest. A crash may have left any records there.
@@ -56,7 +54,7 @@ type file struct {
 
 func (s *Set) newFile(handle vfs.File, number uint32) *file {
 	s.logFallback("direct I/O is unavailable, so the kernel caches the state beside the replica's own cache", bypassCache(handle))
-	return &file{File: handle, number: number, fd: handle.Fd(), createdAt: s.writtenBytes.Load(), referenceCount: 1, parityLock: semaphore.NewWeighted(1)}
+	return &file{File: handle, number: number, createdAt: s.writtenBytes.Load(), referenceCount: 1, parityLock: semaphore.NewWeighted(1)}
 }
 
 func (s *Set) openFile(entry manifestEntry, allowsTruncated bool) (*file, error) {

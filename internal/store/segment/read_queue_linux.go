@@ -106,7 +106,7 @@ func (q *readQueue) run(batch *submission, reads []read) (err error) {
 	defer func() { q.freeSlots <- slot }()
 	for index, next := range reads {
 		batch.controls[index] = controlBlock{
-			id: slot*MaxBatchLength + uint64(index), fd: uint32(next.file.fd), offset: next.offset,
+			id: slot*MaxBatchLength + uint64(index), fd: uint32(next.file.Fd()), offset: next.offset,
 			address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(next.buffer)))), length: uint64(len(next.buffer)), flags: signalEventFlag, eventFd: q.completionFd,
 		}
 		batch.pointers[index] = &batch.controls[index]

@@ -147,7 +147,7 @@ func (r *Reader) planReads(s *Set, locations []Location) error {
 
 // runReads fills the buffers, and shortens those that a file ends in.
 func (r *Reader) runReads(s *Set) error {
-	if len(r.reads) > 0 && r.reads[0].file.fd != vfs.InvalidFd {
+	if len(r.reads) > 0 && r.reads[0].file.Fd() != vfs.InvalidFd {
 		if queue, err := s.getQueue(); err == nil {
 			return queue.run(&r.submission, r.reads)
 		}
