@@ -152,6 +152,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [Running on many machines](fleet.md)
 - [What a leader of 1,000 does for each voter](leader-cost.md)
 - [Where the time goes](time-use.md)
+- [The cases at the limits, and which are met](limit-cases.md)
 - [The history check](fault-check.md)
 - [The independent check of the new store](final-check.md)
 - [The independent check](independent-check.md)

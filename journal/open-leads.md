@@ -6,13 +6,16 @@
 |---|---|--:|--:|--:|
 | 39b53940 | Clients | 5 | | 0 |
 | 39b53940 | Operator's tools | 3 | | 0 |
-| 39b53940 | Core | 3 | | 1 |
+| 39b53940 | Core | 3 | | 0 |
 | The fixes | Operator's tools | 5 | 4 | 0 |
 | The fixes | Clients | 4 | 3 | 0 |
 | The fixes | Replication | 2 | 2 | 0 |
 | The fixes | Store | 2 | 1 | 2 |
 | The fixes | Admission and cleaner | 1 | 1 | 0 |
 | The fixes | Failover and queries | 2 | 2 | A part of each |
+| The speed changes | Flow control, admission and certified blocks | 1 | 1 | 0 |
+| The speed changes | Parity, the cleaner and the roster | 1 | 1 | 0 |
+| The speed changes | Execution, the commit and loads | 0 | | |
 
 [bugs/](bugs) has the fixed ones, and [the known issues](../docs/known-issues.md) the open ones.
 

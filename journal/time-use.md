@@ -186,7 +186,7 @@ It shortens execution in one row, but the commit is the longer stage in all. One
 
 The question: do the [earlier loads](block-pipeline.md#loading-ahead-of-both-stages), which gave one replica 10 to 16%, hold the load for five minutes?
 
-Commit 56e9edc4 ran with 60 million documents in 4,050 MiB, and 120 generators. Twelve replicas lost a core or more to their hosts, so it lies between the two runs above. [fleet.md](../docs/fleet.md#60-voters) has its rates: **13,263 writes/s**, which is a fifth of the limit.
+Commit 56e9edc4 ran with 60 million documents in 4,050 MiB, and 120 generators. Twelve replicas lost a core or more to their hosts, so it lies between the two runs above. It took **13,263 writes/s**, which is a fifth of the limit, beside 149,136 feeds/s with a p99 of 877 ms, of which 0.65% failed. Commit 39b53940 has its reports.
 Intervals of 15 s had 13,000 to 15,100 in the first three minutes, and 10,400 to 13,500 in the last two. One run on other hosts cannot show a gain of that size.
 
 | Milliseconds from the proposal: median of 2996 blocks; slowest 1% | Half of the replicas | 90% | The last |
@@ -219,6 +219,18 @@ Intervals of 15 s had 13,000 to 15,100 in the first three minutes, and 10,400 to
 The disk delivers 41,000 of its 106,000 reads a second, and 1.9 cores are idle. In profiles of ten replicas, loads take 27% of the CPU time, feeds with their loads 26%, commits 21% and the evictor 6%.
 
 The disks had 25 GB. Two replicas ran out of room in their initial load, and copied 12.6 GB from their peers in 54 and 92 s. The state grew from 14 to 21 GB, and the leader's cleaner had only just begun at the end. So this is no steady state.
+
+### What stood in the way
+
+Speed work stopped here, at two thirds of the write rate.
+
+| Obstacle | Measurement | Next attempt |
+|---|---|---|
+| Entries that a write changes | 7.4 for each write. Half of all loads keep the three copies of each post current, and even without loads the top number would be [about 710](baseline-cpu.md) | Keep a post's like count in one entry, and pay for it in proof bytes |
+| A read takes over 1 ms in a burst | It is the disk's own queue. A deeper queue and a deeper pipeline [gained nothing](block-pipeline.md#what-gained-nothing) | Local drives, and fewer reads: 3.0 a write with the feeds, against the model's 1.6 |
+| Slow replicas hand their feeds to the quorum | The fastest half serves 3,550 feeds/s in place of 2,500, while it sets the write rate | Spare replicas, or non-voters for the feeds |
+| The pace, once over a quarter lag | On in 60% of the samples, with the commit stage 17% idle | Wait only for voters that would then serve their share |
+| Every replica executes every write | From 5,000 to 14,300 writes/s, feeds per CPU second fall from 1,166 to 557, though the feed rate differs too | [Sharding](sharding.md) |
 
 ## One replica, before the next changes
 
@@ -263,14 +275,62 @@ In the last row the median generator's read p99 was 28 ms, and two of the 28 had
 
 **The question for 60 voters:** do they hold the load for five minutes with 64 B a document, through the cleaner's start? If not, with how much, and what fails first beyond it?
 
-## What stands in the way
+## Sixty voters with cheaper writes
 
-Speed work stopped here, at two thirds of the write rate.
+Commit 94b19f90 has [fewer pins](join-index-options.md#fewer-pins-once-frequent-targets-had-copies), fewer rounds of reads, [cheaper loads](load-cost.md), [an overlapped commit](commit-overlap.md) and [the new pace](pace.md).
+[fleet.md](../docs/fleet.md#60-voters) has its rates. It took 15,668 writes/s with 64 B a document, against 13,263 on other hosts and 60 million documents, so the ratio of 1.18 is no measurement of the code alone.
+
+| | 64 B a document | 192 B |
+|---|--:|--:|
+| A feed: median; slowest 1%. The limit is 2.4 ms | 16; 167 ms | 12; 1,655 ms |
+| A write: median; slowest 1% | 1.3; 2.7 s | 0.54; 2.2 s |
+| Proposal to served at half of the replicas, in multiples of the limit of 41 ms | 17 | 10 |
+| The limit of 66,000 writes/s, in multiples of the rate | 4.2 | 3.3 |
+
+| Milliseconds from the proposal: median block; slowest 1% | 64 B: half of the replicas | 90% | The last | 192 B: half | 90% | The last |
+|---|--:|--:|--:|--:|--:|--:|
+| Committed | 86; 150 | 105; 180 | 137; 443 | 112; 216 | 137; 267 | 184; 1,950 |
+| Executed | 604; 834 | 2,227; 4,230 | 61,225; never | 309; 580 | 4,370; 10,788 | 46,002; never |
+| Served | 701; 941 | 2,227; 4,236 | 61,225; never | 410; 730 | 4,370; 10,788 | 47,735; never |
+
+| Mean over replicas | 64 B: fastest half | Fastest 90% | Slowest 10% | 192 B: fastest half | Fastest 90% | Slowest 10% |
+|---|--:|--:|--:|--:|--:|--:|
+| Feeds/s | 3,651 | 2,890 | 395 | 3,389 | 2,880 | 356 |
+| Writes executed/s | 15,711 | 15,667 | 14,881 | 20,056 | 20,025 | 19,002 |
+| Cores: the replica | 5.1 | 5.0 | 3.7 | 4.1 | 4.3 | 3.4 |
+| Cores: network and other processes | 0.8 | 0.7 | 0.2 | 0.7 | 0.7 | 0.1 |
+| Cores: taken by the host | 0.5 | 0.8 | 2.6 | 0.9 | 1.0 | 2.9 |
+| Cores: idle | 1.5 | 1.4 | 1.5 | 2.2 | 2.0 | 1.6 |
+| Execution stage busy, % | 73 | 77 | 87 | 53 | 64 | 87 |
+| Commit stage busy, % | 75 | 81 | 91 | 58 | 66 | 84 |
+| Checkpoint in progress, % | 16 | 17 | 20 | 14 | 18 | 25 |
+| Disk busy, % | 74 | 74 | 72 | 42 | 46 | 56 |
+| Disk reads/s | 42,629 | 39,194 | 26,772 | 14,350 | 14,108 | 12,008 |
+| Mean disk read, µs | 993 | 1,147 | 2,098 | 978 | 1,214 | 2,505 |
+| Disk reads a write | 2.7 | 2.5 | 1.8 | 0.7 | 0.7 | 0.6 |
+| Disk writes, MB/s | 43 | 43 | 42 | 43 | 46 | 53 |
+
+**Up to the 90%, the machines now mostly compute.** The leader's pace was on in none of its samples, against 60% before. In profiles of six replicas with 64 B, loads take 25% of the CPU time, feeds with their loads 22%, the commit 19%, and the evictor 6%.
+**The last ones were slower machines**, whose hosts took 3 of their 8 cores, and whose disks answered in over 2 ms. They had less work, and no fault.
+
+**With 64 B the rate fell in each minute:** 17,128, 16,664, 15,840, 15,031 and 13,960 writes/s, at 2.3, 2.3, 2.5, 2.7 and 2.8 reads a write. The documents grew by a tenth, and the index with its deltas had 776 MB at second 230.
+The cleaner of the one replica that I checked had not started by then, so this is still no steady state. Sizes between 64 and 192 B were not run on 60 voters.
+
+**Beyond the load, the writes fail first.** At 210,000 feeds/s, the fastest half served 5,370 each and the cluster took 17,836 writes/s. At 30,000 offered writes/s it took 20,266, with the commit stage 78% busy and 1.5 cores idle.
+Both runs were 35 s long, on the state that the five minutes had left, and the disks wrote 60 to 68 MB/s in them.
+
+**The generators were a limit again.** Choosing them by what their hosts took was not enough, because that changes. With 192 B, 16 of 90 had a read p99 above 500 ms, and 10 had all the failed reads. Their p99 of verifying a proof was 5 to 27 ms,
+against 2 to 4 in the two others that I checked, so I take their hosts for the cause. No run separated that from the SDK's behavior on a starved machine.
+Generator 0 also started late in that run, and counted 1,087 likes too many for a new cluster. So its merge used a build without that precondition: no answer of 3,181 was wrong, 1,769 were inconclusive, and no write was lost.
+At 210,000 feeds/s, one root was 5,088 ms old when its call ended, and at most 4,801 ms at the SDK's last check.
+
+1,000 voters did not run, which leaves a budget for the faults at 60.
+
+## What stands in the way
 
 | Obstacle | Measurement | Next attempt |
 |---|---|---|
-| Entries that a write changes | 7.4 for each write. Half of all loads keep the three copies of each post current, and even without loads the top number would be [about 710](baseline-cpu.md) | Keep a post's like count in one entry, and pay for it in proof bytes |
-| A read takes over 1 ms in a burst | It is the disk's own queue. A deeper queue and a deeper pipeline [gained nothing](block-pipeline.md#what-gained-nothing) | Local drives, and fewer reads: 3.0 a write with the feeds, against the model's 1.6 |
-| Slow replicas hand their feeds to the quorum | The fastest half serves 3,550 feeds/s in place of 2,500, while it sets the write rate | Spare replicas, or non-voters for the feeds |
-| The pace, once over a quarter lag | On in 60% of the samples, with the commit stage 17% idle | Wait only for voters that would then serve their share |
-| Every replica executes every write | From 5,000 to 14,300 writes/s, feeds per CPU second fall from 1,166 to 557, though the feed rate differs too | [Sharding](sharding.md) |
+| Memory latency | A commit takes 55 µs a write against a limit of about 20, because a new page of 4 KiB [costs 48 ns](commit-overlap.md) on these guests. Two allocators for locality gained nothing | Hosts that back their guests with huge pages, or each leaf in one block |
+| Deltas and growth displace the leaves | The reads a write rose by a fifth in five minutes. [Earlier merges](memory-loan.md#tried-and-dropped) only moved them to the cleaner | A smaller delta or stub |
+| No large part is left | With 0.8 reads a write, a replica still needs 4.3 to 4.8 cores. The largest stall in a feed's proof, the headers beside its paths, is 1.4% of the process | [Sharding](sharding.md), so that a replica executes fewer writes for each feed |
+| Slow machines hand their feeds to the quorum | The fastest half serves 3,400 to 3,700 feeds/s in place of 2,500, while it sets the write rate | Dedicated hosts, or non-voters for the feeds |

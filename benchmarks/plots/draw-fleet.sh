@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/../reports"
 images=../../docs/images
 
-python3 ../plots/plot.py throughput --output $images/fleet-throughput.svg 60-writes-10000.json 1000-writes-5000.json
+python3 ../plots/plot.py throughput --output $images/fleet-throughput.svg 60-memory-64.json 1000-writes-5000.json
 python3 ../plots/plot.py timeline --output $images/fleet-60-faults.svg 60-faults.json \
   --event '15:power loss' --event '29:restart' --event '87:29/31' --event '109:heal'
 python3 ../plots/plot.py timeline --output $images/fleet-1000-faults.svg 1000-faults.json \
