@@ -19,5 +19,6 @@ One voter had 441 MB on a disk of 1.3 times that, and got 30 batches of 7 MB of 
 
 **Cost.** One `statfs` each time the cleaner wakes. On a nearly full disk it copies up to 20 bytes for each one that it frees (calculated), and asks for more checkpoints.
 Commits are not slowed between passes, because the checkpoint that frees the space needs a new height. So writes can still fill a disk whose free space they would take within about half a minute, as that run nearly did.
+The rule also [omitted the removed segments that stay open](cleaner-filled-a-nearly-full-disk.md).
 
 **Test.** `TestCleanerKeepsTheFilesWithinASmallDisk`.

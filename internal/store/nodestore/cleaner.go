@@ -167,8 +167,10 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		liveBytes += candidate.getLiveBytes()
 		deadBytes += candidate.getDeadBytes()
 	}
+	// These segments need no more cleaning, but occupy the disk until a checkpoint has removed them and their readers have ended.
+	pendingBytes := c.waitingBytes.Load() + c.store.segments.MeasureAllRemoved()
 	// Garbage may take half of the space that the live records leave, so the throttle keeps a quarter of that free.
-	roomBytes := max(c.freeBytes.Load()/2+deadBytes/2, int64(minGarbageRatio*float64(liveBytes)))
+	roomBytes := max(c.freeBytes.Load()/2+(pendingBytes+deadBytes)/2, int64(minGarbageRatio*float64(liveBytes)))
 	allowedBytes := min(max(int64(ratio*float64(liveBytes)), minBytes), roomBytes)
 	// Until that checkpoint, another pass would only add to the files.
 	if deadBytes <= allowedBytes || c.hasMuchWaiting() {
@@ -179,12 +181,28 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		return float64(state.AgeBytes+1) * float64(state.getDeadBytes()) / float64(state.getLiveBytes()+1)
 	}
 	slices.SortFunc(candidates, func(a, b segmentState) int { return cmp.Compare(getBenefit(b), getBenefit(a)) })
+	// Invariant: a pass leaves free at least half of freeBytes plus pendingBytes, for checkpoints and the log.
+	if candidates = limitLiveBytes(candidates, (c.freeBytes.Load()-pendingBytes)/2); len(candidates) == 0 {
+		return nil
+	}
 	// Going further spreads the cost of the sweep.
 	selected := c.takePass(candidates, deadBytes-allowedBytes*7/8)
 	c.throttle.Store(c.newThrottle(selected, max(allowedBytes*3/2-deadBytes, 0)))
 	defer c.throttle.Store(nil)
 	defer c.wake.Send()
 	return c.cleanSegments(ctx, selected)
+}
+
+// limitLiveBytes returns candidates in order, without each one that would bring the sum of their live bytes above maxBytes.
+func limitLiveBytes(candidates []segmentState, maxBytes int64) []segmentState {
+	accepted := candidates[:0]
+	for _, candidate := range candidates {
+		if liveBytes := candidate.getLiveBytes(); liveBytes <= maxBytes {
+			accepted = append(accepted, candidate)
+			maxBytes -= liveBytes
+		}
+	}
+	return accepted
 }
 
 // takePass returns the first of candidates, until they have deadBytes of garbage or fill a pass.

@@ -2,6 +2,7 @@ package nodestore
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -158,5 +159,89 @@ func TestCleanerKeepsTheFilesWithinASmallDisk(t *testing.T) {
 	}
 	if writtenBytes := store.GetStatistics().WrittenBytes; writtenBytes < 2*fs.totalBytes {
 		t.Errorf("the store wrote %d bytes, expected at least twice the disk's %d", writtenBytes, fs.totalBytes)
+	}
+}
+
+// TestCleanerLeavesFreeSpaceWhileRemovedSegmentsStayOpen has garbage of 25% of the live records, and less free space than that.
+func TestCleanerLeavesFreeSpaceWhileRemovedSegmentsStayOpen(t *testing.T) {
+	const count, valueBytes, segmentBytes = 4000, 10_000, 512 << 10
+	for _, test := range []struct {
+		name       string
+		freeBytes  int64
+		isRetained bool
+	}{
+		{"old snapshots", 8 * segmentBytes, false},
+		{"retention of a view", 8 * segmentBytes, true},
+		{"free space of two segments", 2 * segmentBytes, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			fs := &smallFS{FS: vfs.NewMem()}
+			store := openRandomValues(t, engine.Options{FS: fs, SegmentBytes: segmentBytes}, count, valueBytes)
+			stopWorkers(store)
+			putRandomValues(t, store, count, valueBytes, func(number int) bool { return number%4 == 0 })
+			requireNoError(t, store.Checkpoint(store.Latest(), nil))
+			fs.totalBytes = store.GetStatistics().DiskBytes + test.freeBytes
+			fs.store.Store(store)
+			runRounds := func(roundCount int, shouldRelease bool) {
+				for round := range roundCount {
+					requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, store.cleaner.getMinGarbageBytes()))
+					// The margin below the half is for the partitions that checkpoints rewrite.
+					if freeBytes := store.segments.MeasureFreeBytes(); freeBytes < test.freeBytes/3 {
+						t.Fatalf("%d bytes are free in round %d, expected at least a third of the initial %d", freeBytes, round, test.freeBytes)
+					}
+					putRandomValues(t, store, 1, 1, func(int) bool { return true })
+					requireNoError(t, store.Checkpoint(store.Latest(), nil))
+					if shouldRelease {
+						store.recycler.recycleExpired(0)
+						store.cleaner.releaseExpired()
+					}
+				}
+			}
+			if test.isRetained {
+				retention := store.segments.Retain()
+				runRounds(10, true)
+				retention.Release()
+			} else {
+				runRounds(10, false)
+			}
+			store.recycler.recycleExpired(0)
+			store.cleaner.releaseExpired()
+			runRounds(60, true)
+			// The garbage and the free space end about equal.
+			if freeBytes, expectedBytes := store.segments.MeasureFreeBytes(), test.freeBytes/2+count*valueBytes/10; freeBytes < expectedBytes {
+				t.Errorf("%d bytes are free after the release of the segments, expected at least %d", freeBytes, expectedBytes)
+			}
+		})
+	}
+}
+
+// TestKnownIssueCheckpointCopiesMoreThanACleanedIndexSegmentHolds passes while the cleaner underestimates the copies for a segment of
+// the index. A pass may select live bytes of a quarter of the free space, so a factor above 4 can fill the disk.
+func TestKnownIssueCheckpointCopiesMoreThanACleanedIndexSegmentHolds(t *testing.T) {
+	const count, valueBytes = 100_000, 24
+	g := newGenerator(1)
+	store := openRandomValues(t, engine.Options{FS: vfs.NewMem()}, count, valueBytes)
+	stopWorkers(store)
+	var previous []segmentState
+	// The last checkpoint appends a short record to the chain of each partition, in a segment of its own.
+	for _, editInterval := range []int{300, 3000} {
+		previous = store.cleaner.listCandidates()
+		putRandomValues(t, store, count, valueBytes, func(int) bool { return g.IntN(editInterval) == 0 })
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		requireNoError(t, store.segments.Seal())
+	}
+	selected := slices.DeleteFunc(store.cleaner.listCandidates(), func(state segmentState) bool {
+		return state.leafBytes > 0 || slices.ContainsFunc(previous, func(old segmentState) bool { return old.Number == state.Number })
+	})
+	var liveBytes int64
+	for _, state := range selected {
+		liveBytes += state.getLiveBytes()
+	}
+	requireNoError(t, store.cleaner.cleanSegments(t.Context(), selected))
+	startBytes := store.GetStatistics().WrittenBytes
+	requireNoError(t, store.Checkpoint(store.Latest(), nil))
+	writtenBytes := store.GetStatistics().WrittenBytes - startBytes
+	if t.Logf("the checkpoint wrote %d bytes for %d live ones", writtenBytes, liveBytes); liveBytes == 0 || writtenBytes <= 4*liveBytes {
+		t.Error("expected a factor above 4; if the cleaner now counts those bytes, remove this test and the known issue")
 	}
 }
