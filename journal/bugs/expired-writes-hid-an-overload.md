@@ -40,3 +40,6 @@ One real voter with a capacity of about 3,000 writes/s got 6,000, once for each 
 
 **Tests.** `TestExpiryAfterTheCheckEndsTheExtendedWait` for A, `TestExtendedWaitShrinksWithTheBacklog` for B, and `TestShortTimeoutsDoNotChangeWhenAnOverloadIsRefused` and `TestExpiredWritesOfBurstsCauseNoRefusal` for C.
 `TestOverloadIsRefusedWhateverTimeTheCallsHaveLeft` runs the first table.
+
+**After a restart into an overload.** Before the fix, [five workloads](../disk-workloads.md) had a write p99 of 6 to 10 s there, and timeouts. With it, `old-likes.json` with 6 million documents in 512 MiB on 4 busy vCPUs, with its files in memory,
+had 2.3 to 2.7 s in three restarts, against 1.8 to 2.9 s for 39b53940, and neither timed out a call. The five were not repeated.
