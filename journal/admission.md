@@ -116,6 +116,27 @@ Each cell is the range of three runs. [The switches](prototypes/admission-switch
   With the later store it was 30 to 45 ms with 32 other reads, and 27 to 40 with 64. It was not measured with 96.
 - **From memory the reads keep a quarter**, even without any yield. So the Go scheduler's division among the goroutines is the limit, and not the admission.
 
+### Large profiles beside a write overload
+
+With `large-profiles.json`, 10 million documents in 610 MiB and 2,500 feeds/s, a write overload raised the read p99 to 159, 1,434 and 8,389 ms at 7693afe1, with failed reads. 39b53940 had 48, 68 and 2,933 ms,
+and took a quarter of the writes. **No single change was found to cause it, and it is open.** These runs used [switches](prototypes/large-profiles-switches.patch), 8 cores and a busy guest with a shared disk.
+The first three rows are one run of 8 s each. The last is the range of the unchanged variant in two runs.
+
+| Writes/s | Read p99, ms | Cached leaves, MB | Disk reads/s: queries | Lookups and large queries | Execution and prefetch | Background | Read, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 77 | 280 | 25,800 | 5,200 | 0 | 0 | 560 |
+| 300 | 48 | 275 | 25,500 | 3,900 | 1,700 | 0 | 570 |
+| 1,200 | 100 | 222-251 | 32,700 | 5,300 | 7,400 | 1,200 | 840 |
+| 1,000-1,200 of 24,000 offered | Seconds, with half of the feeds served | 171-207 | 25,600-25,900 | 6,600-7,100 | 11,200-12,600 | 1,900-3,500 | 830-870 |
+
+- **The feeds alone need about half of the disk**, which read 1,100 to 1,650 MB/s in the best overloaded runs. So 2,500 feeds/s is far more than a tenth of this replica's capacity.
+- **Writes take the feeds' cache as well as the disk.** At 1,200 writes/s a feed needs 13 reads in place of 10, and an overload leaves the cached leaves a third smaller. The likely cause of the regression is
+  therefore the higher write rate itself. A limit on the writes' share of the cache was not tried.
+- **No switch restored the feeds:** a minimum of 32 other reads, counting each 5 KiB as a read, batches of 128 KiB, a limit of 64 or of 8 other reads, or the priority of queries for lookups and large queries.
+  The variants took turns of 3 or 4 s, and each inherited the backlog of the one before, so a small gain would be hidden. Execution's lag never lowered the limit of 36 active tasks in the run that counted it.
+- **The earlier pin limits did not either**, with a p99 of 6.2 s in one run. Without writes they halve the feeds' reads (14,600/s against 26,700), but the bytes stay at 545 MB/s.
+- The longer prefetch was not switched off, and 39b53940 was not run again on the busy guest.
+
 ### Who waits for a processor
 
 An execution trace of 664d71fe has 3 s of the baseline in a write overload, with 2,500 feeds/s:
