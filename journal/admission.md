@@ -122,7 +122,7 @@ With `large-profiles.json`, 10 million documents in 610 MiB and 2,500 feeds/s, a
 and took a quarter of the writes. **No single change was found to cause it, and it is open.** These runs used [switches](prototypes/large-profiles-switches.patch), 8 cores and a busy guest with a shared disk.
 The first three rows are one run of 8 s each. The last is the range of the unchanged variant in two runs.
 
-| Writes/s | Read p99, ms | Cached leaves, MB | Disk reads/s: queries | Lookups and large queries | Execution and prefetch | Background | Read, MB/s |
+| Writes/s | Read p99, ms | Index (about 130) and cached leaves, MB | Disk reads/s: queries | Lookups and large queries | Execution and prefetch | Background | Read, MB/s |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | 0 | 77 | 280 | 25,800 | 5,200 | 0 | 0 | 560 |
 | 300 | 48 | 275 | 25,500 | 3,900 | 1,700 | 0 | 570 |
@@ -130,7 +130,7 @@ The first three rows are one run of 8 s each. The last is the range of the uncha
 | 1,000-1,200 of 24,000 offered | Seconds, with half of the feeds served | 171-207 | 25,600-25,900 | 6,600-7,100 | 11,200-12,600 | 1,900-3,500 | 830-870 |
 
 - **The feeds alone need about half of the disk**, which read 1,100 to 1,650 MB/s in the best overloaded runs. So 2,500 feeds/s is far more than a tenth of this replica's capacity.
-- **Writes take the feeds' cache as well as the disk.** At 1,200 writes/s a feed needs 13 reads in place of 10, and an overload leaves the cached leaves a third smaller. The likely cause of the regression is
+- **Writes take the feeds' cache as well as the disk.** At 1,200 writes/s a feed needs 13 reads in place of 10, and in an overload the cached leaves fall from about 150 MB to 40 to 80. The likely cause of the regression is
   therefore the higher write rate itself. A limit on the writes' share of the cache was not tried.
 - **No switch restored the feeds:** a minimum of 32 other reads, counting each 5 KiB as a read, batches of 128 KiB, a limit of 64 or of 8 other reads, or the priority of queries for lookups and large queries.
   The variants took turns of 3 or 4 s, and each inherited the backlog of the one before, so a small gain would be hidden. Execution's lag never lowered the limit of 36 active tasks in the run that counted it.
