@@ -26,7 +26,7 @@ const (
 //   - The next waiter is from the sizeClass that would then hold the fewest bytes, and the oldest of that class.
 //   - A waiter that does not fit evicts transfers that have stalled or are at least twice its size,
 //     largest first, and only if that makes it fit. So transfers of similar size never evict each other
-//     while they progress.
+//     while they progress. A response is not evicted for its size within responseGracePeriod of its build.
 //   - Partial reservations have at most half of capacity, so uploads never all wait for each other.
 type budget struct {
 	capacity int64
@@ -75,7 +75,12 @@ type reservation struct {
 	// evict ends the request, which then frees its memory. It must not block.
 	evict   func()
 	granted chan struct{}
+	// buildEnd is when a build became a response, or zero.
+	buildEnd time.Time
 }
+
+// responseGracePeriod is the time after buildEnd in which a response is not evicted for its size, so that its first write can finish.
+const responseGracePeriod = 100 * time.Millisecond
 
 func newBudget(capacity int64) *budget {
 	return &budget{capacity: capacity, holders: map[*reservation]struct{}{}}
@@ -154,7 +159,7 @@ func (b *budget) grantWaiters() {
 	for waiter := b.selectWaiter(); waiter != nil; waiter = b.selectWaiter() {
 		// A build soon shrinks to its response, so its bytes are no reason to evict.
 		b.evictTransfers(b.usedBytes-b.buildBytes+waiter.byteCount-b.capacity, func(holder *reservation) bool {
-			return holder.byteCount >= 2*waiter.totalBytes || holder.hasStalled()
+			return holder.byteCount >= 2*waiter.totalBytes && time.Since(holder.buildEnd) > responseGracePeriod || holder.hasStalled()
 		})
 		if b.usedBytes+waiter.byteCount > b.capacity {
 			return
@@ -249,6 +254,9 @@ func (r *reservation) shrink(byteCount int, purpose usage) bool {
 		return false
 	}
 	r.budget.endPartial(r)
+	if r.usage == buildUsage {
+		r.buildEnd = time.Now()
+	}
 	r.byteCount, r.usage = int64(byteCount), purpose
 	r.budget.addHolder(r)
 	r.budget.grantWaiters()

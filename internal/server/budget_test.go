@@ -101,6 +101,18 @@ func TestBudgetEvictsAStalledTransferAndKeepsOneThatProgresses(t *testing.T) {
 	})
 }
 
+func TestBudgetEvictsNoResponseBeforeItsFirstWrite(t *testing.T) {
+	runBudgetScenario(t, func(s *budgetScenario) {
+		s.reserve("response", 100, buildUsage)
+		s.reserve("upload", 30, transferUsage)
+		s.reservations["response"].shrink(80, transferUsage)
+		s.requireEvents("grant response")
+		time.Sleep(2 * responseGracePeriod)
+		s.reserve("later upload", 30, transferUsage)
+		s.requireEvents("evict response", "grant upload", "grant later upload")
+	})
+}
+
 func TestBudgetWaitsForABuildInsteadOfEvicting(t *testing.T) {
 	runBudgetScenario(t, func(s *budgetScenario) {
 		s.reserve("download", 40, transferUsage)

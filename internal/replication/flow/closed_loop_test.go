@@ -25,8 +25,8 @@ const (
 	// loopSignatureShare is the part of a write's time that its signature check takes. A retry repeats it. A hedge
 	// takes only loopHedgeShare, because the intake still holds the write.
 	loopSignatureShare = 0.3
-	// A profile of large-app.json gave these shares for a hedge and a first request; see journal/outage-backlog.md.
-	loopHedgeShare, largeAppSignatureShare = 0.09, 0.19
+	// A profile of large-app.json gave 0.09 for a hedge and 0.19 for a first request, to which this adds a margin; see journal/outage-backlog.md.
+	loopHedgeShare, largeAppSignatureShare = 0.09, 0.25
 )
 
 // closedLoop is a model with what clusterModel omits: the Queue and a Gate, clients that retry as docs/spec/transport.md
