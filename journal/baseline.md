@@ -95,7 +95,11 @@ At 5,000 writes/s its write p99 is about 10 ms lower than the new version's. The
 
 ## The baseline on disk, before the release
 
-One replica on 8 vCPUs has 40 million documents in 2,400 MiB, and is offered 2,500 feeds/s and 20,000 writes/s; [storage.md](../docs/storage.md#measurements) has the command.
+One replica on 8 vCPUs has 40 million documents in 2,400 MiB, and is offered 2,500 feeds/s and 20,000 writes/s.
+
+    SCALE=0.02 MEMORY=2400MiB REPLICA_CPUS=0-7 GENERATOR_CPUS=8-31 INTERVAL=15 benchmarks/disk.sh DIRECTORY \
+        --samples 0 --read-rate 2500 --write-rate 20000 --warm-up 35s --duration 28s --run N
+
 Each comparison had a new AMD EPYC guest. A version's runs continue on one directory, with `--run` 0, 1 and 2, so no random stream repeats. No read failed, and no answer was compared with the reference model.
 5030a5a5 and 8327606e differ only in tests and documents.
 
@@ -149,7 +153,7 @@ The first copy of each directory took 23 and 25 s in place of 9, which is the pr
 
 ## The baseline on disk, after the fixes of 39b53940
 
-The method is that of [docs/storage.md](../docs/storage.md#measurements), on an otherwise idle AMD EPYC guest. The runs alternate, and each version continues on its own data.
+The method is [that above](#the-baseline-on-disk-before-the-release), on an otherwise idle AMD EPYC guest. The runs alternate, and each version continues on its own data.
 
 | Runs 1; 2; 3 | 39b53940 | 73e0f88b |
 |---|--:|--:|
@@ -172,6 +176,68 @@ So the capacity was compared too. Every run had a new copy of the loaded directo
 | Feeds per server CPU second | 395; 402; 400 | 409; 405; 412 |
 
 The new median is within the old range, and both answered all 2,500 feeds/s. Neither comparison has more than one voter, so neither shows the cost of the forwarder's window.
+
+## The baseline on disk, with cheaper writes
+
+The targets were 1.5 times the write capacity of 39b53940, and 700 feeds per server CPU second at 20,000 writes/s. That commit and f19689a4 alternated on an otherwise idle AMD EPYC guest, with the commands of [docs/storage.md](../docs/storage.md#measurements).
+Each was its own generator and loaded its own bundled schema. Every run had a new copy of the loaded directory: 45 s at 20,000 writes/s, `kill -9`, and 255 s at 40,000.
+No read failed, no call timed out, no verification failed, and no answer was compared with the reference model.
+
+| Runs 1; 2; 3 | 39b53940 | f19689a4 |
+|---|--:|--:|
+| Wait of the vCPUs for the host, both loads, s | 8.9; 2.1; 0.9 | 4.1; 1.2; 0.6 |
+| **20,000 offered, 20 s after 25 s** | | |
+| Writes/s, with none refused | 20,061; 20,051; 20,042 | 20,057; 20,126; 20,046 |
+| Feeds per server CPU second, at 2,508 feeds/s | 473; 484; 553 | 550; 609; 587 |
+| Cores | 5.30; 5.18; 4.54 | 4.56; 4.12; 4.27 |
+| Read p50, ms | 2.9; 2.8; 2.4 | 2.5; 2.1; 2.2 |
+| Read p99, ms | 17; 13; 10 | **61**; 10; 13 |
+| Write p99, ms | 301; 309; 272 | **1,139**; 234; 393 |
+| Reads a write, last interval | 2.45; 2.45; 2.43 | 1.71; 1.74; 1.76 |
+| KB written a write, last interval | 2.5; 2.5; 2.5 | 0.9; 1.6; 1.3 |
+| Proof median, B | 3,775; 3,775; 3,759 | 5,759; 5,695; 5,727 |
+| Proof mean, B | 7,559; 7,528; 7,544 | 11,067; 11,022; 11,148 |
+| Proof p99, B | 52,735; 52,223; 52,479 | 80,383; 79,871; 80,383 |
+| **40,000 offered, 30 s after 225 s** | | |
+| Writes/s | 14,323; 19,134; 17,097 | 25,082; 25,859; 28,463 |
+| Refused writes | 763,963; 624,652; 687,649 | 444,446; 424,970; 333,490 |
+| Feeds per server CPU second, at 2,492 feeds/s | 417; 415; 421 | 359; 357; 354 |
+| Cores | 5.97; 6.01; 5.92 | 6.93; 6.98; 7.03 |
+| Read p50, ms | 4.5; 4.0; 4.1 | 4.5; 4.5; 4.2 |
+| Read p99, ms | 32; 23; 27 | 29; 30; 27 |
+| Write p99, ms | 2,114; 1,974; 2,146 | 2,146; 2,195; 2,114 |
+| Proof median, B | 3,503; 3,583; 3,535 | 5,791; 5,823; 5,855 |
+| Proof mean, B | 7,685; 7,765; 7,693 | 11,375; 11,305; 11,370 |
+| Proof p99, B | 60,415; 60,927; 60,671 | 87,551; 87,039; 87,551 |
+| Million documents at the end, from 40.8 | 44.9; 45.2; 45.4 | 47.4; 47.9; 48.5 |
+| GB on disk, last interval | 14.9; 15.0; 15.3 | 14.5; 14.7; 14.6 |
+
+The intervals of the overload, each for runs 1; 2; 3:
+
+| Until, s | Commit | Writes/s | Reads a write | KB written a write | Resident MB, of 2,517 |
+|--:|---|--:|--:|--:|--:|
+| 30 | 39b53940 | 16,946; 15,841; 17,989 | 3.34; 3.38; 3.29 | 2.7; 2.8; 2.8 | 2,329; 2,319; 2,307 |
+| 60 | 39b53940 | 19,043; 19,634; 21,745 | 3.04; 3.05; 3.03 | 3.1; 3.1; 3.1 | 2,332; 2,328; 2,318 |
+| 90 | 39b53940 | 18,412; 19,311; 20,431 | 3.15; 3.10; 3.09 | 3.3; 3.3; 3.3 | 2,336; 2,328; 2,324 |
+| 120 | 39b53940 | 17,778; 18,740; 20,030 | 3.20; 3.19; 3.19 | 3.3; 3.2; 3.3 | 2,339; 2,345; 2,334 |
+| 150 | 39b53940 | 17,229; 17,933; 18,826 | 3.37; 3.37; 3.42 | 3.6; 3.6; 3.8 | 2,353; 2,355; 2,344 |
+| 180 | 39b53940 | 16,187; 16,297; 18,610 | 3.57; 3.59; 3.58 | 3.7; 3.9; 3.9 | 2,356; 2,363; 2,356 |
+| 210 | 39b53940 | 14,751; 16,120; 16,917 | 3.79; 3.73; 3.78 | 4.1; 3.9; 4.1 | 2,362; 2,369; 2,376 |
+| 240 | 39b53940 | 15,523; 19,712; 17,233 | 3.78; 3.67; 3.83 | 3.8; 3.9; 4.1 | 2,400; 2,377; 2,371 |
+| 30 | f19689a4 | 28,437; 29,462; 32,480 | 2.20; 2.17; 2.14 | 1.9; 1.9; 1.9 | 2,336; 2,284; 2,342 |
+| 60 | f19689a4 | 30,946; 34,749; 36,676 | 1.96; 1.95; 1.93 | 2.0; 2.0; 2.2 | 2,352; 2,347; 2,355 |
+| 90 | f19689a4 | 30,158; 33,092; 35,217 | 2.04; 2.04; 2.04 | 2.5; 2.4; 2.3 | 2,358; 2,362; 2,365 |
+| 120 | f19689a4 | 27,696; 31,005; 33,446 | 2.20; 2.19; 2.19 | 2.8; 2.8; 2.8 | 2,381; 2,363; 2,391 |
+| 150 | f19689a4 | 26,504; 29,443; 30,642 | 2.32; 2.30; 2.33 | 2.7; 2.9; 2.8 | 2,385; 2,384; 2,395 |
+| 180 | f19689a4 | 25,754; 28,441; 30,330 | 2.39; 2.45; 2.41 | 3.0; 3.0; 3.0 | 2,392; 2,379; 2,400 |
+| 210 | f19689a4 | 26,159; 27,343; 31,097 | 2.48; 2.47; 2.51 | 3.0; 2.9; 3.0 | 2,391; 2,396; 2,397 |
+| 240 | f19689a4 | 25,631; 25,839; 28,881 | 2.55; 2.60; 2.54 | 3.0; 3.3; 3.1 | 2,390; 2,394; 2,410 |
+
+- **The capacity just meets its target:** 1.51 times in the medians, and 1.75, 1.35 and 1.66 in the pairs. The ranges do not overlap. The new version's state had grown by 7.1 million documents in the median, and the old one's by 4.4.
+- **700 feeds per CPU second is missed:** the median is 587, against 484, and the ranges overlap. In the overload the figure is lower than before, because more of the CPU time goes to writes.
+- **Part of the gain is the bundled schema's lower pin limits**, which also make the proofs 1.5 times as large. An existing cluster does not get that part unless it changes its own limits. These runs do not separate the schema from the code.
+- **Neither rate is shown to last.** From the second interval to the eighth, the new version's fell by 17 to 26%, and its reads a write rose by a third.
+- The new version's first run at 20,000 writes/s had a read p99 of 61 ms and a write p99 of 1.1 s. It also had its longest wait for the host, but the old version waited longer without that effect. The cause is not known.
 
 ## Three sizes
 
