@@ -82,6 +82,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [The CPU of a write outside the store](write-cpu.md)
 - [The CPU of a write from disk](disk-write-cpu.md)
 - [The baseline's CPU time, reads and memory](baseline-cpu.md)
+- [Which loads a write causes, and which option removes them](write-cost.md)
 
 ## Replication
 
