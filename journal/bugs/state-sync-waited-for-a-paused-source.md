@@ -12,6 +12,8 @@ that other runs shared.
 **Cost.** If the receiver's link is the limit, each source can waste 3 s of it, and a copy of each chunk that it then supplies. In simulated time, a last chunk of 20 s takes 24.9 s in place of 20.4 s, and one of 29 s times out once and takes 59 s.
 Real processes behind a shared link of 2 Mbit/s synced in 48.5 s in place of 47.2 s, and at 8 Mbit/s in 12.0 s in place of 11.8 s. Each ran once, without a failed chunk.
 
-**Not covered.** A source that pauses during the request for the offer still costs 30 s. If all sources pause, the attempt ends after six timeouts. Both are from the code, and were not measured.
+The request for the offer is hedged in the same way, so a source that pauses then costs 1 s in simulated time, not 30 s. A hedged offer wins only once it is verified and confirmed, so a liar cannot preempt a slow honest source.
 
-**Tests.** `TestIdleSourceSuppliesTheChunksOfPausedSources`, which takes 30.5 s without the fix, `TestHedgedRequestsLetASyncOverANarrowLinkFinish` and `TestChunkThatArrivesTwiceCountsOnce`.
+**Not covered.** If all sources pause, the attempt ends after six timeouts. That is from the code, and was not measured.
+
+**Tests.** `TestIdleSourceSuppliesTheChunksOfPausedSources`, which takes 30.5 s without the fix, `TestOfferIsHedged`, `TestHedgedRequestsLetASyncOverANarrowLinkFinish` and `TestChunkThatArrivesTwiceCountsOnce`.

@@ -239,23 +239,46 @@ func (f *Fetcher) callAll(ctx context.Context, peers []uint32, request []byte, t
 	return responders, responses, nil
 }
 
-func (f *Fetcher) callOne(ctx context.Context, peer uint32, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return f.Call(ctx, peer, request)
-}
-
 // retainOffer returns the first valid offer of the state at height, and the candidates that retain it. A height
 // of 0 selects the newest state of a single candidate.
-func (f *Fetcher) retainOffer(ctx context.Context, candidates, peers []uint32, height uint64) (_ *offer, sources []uint32, err error) {
+func (f *Fetcher) retainOffer(ctx context.Context, candidates, peers []uint32, height uint64) (offered *offer, sources []uint32, err error) {
 	if sources = candidates; height != 0 {
 		if sources, _, err = f.callAll(ctx, candidates, encodeRequest(requestRetain, height, nil), callTimeout, stragglerDelay); err != nil {
 			return nil, nil, err
 		}
 	}
+	// As for chunks, the first request continues beside one hedged request at a time.
+	ctx, cancel := context.WithCancel(ctx)
+	var (
+		hedge       sync.WaitGroup
+		hedgedOffer *offer
+	)
+	hedge.Go(func() {
+		select {
+		case <-time.After(stragglerDelay):
+		case <-ctx.Done():
+			return
+		}
+		if hedgedOffer, _ = f.fetchOffer(ctx, sources[1:], peers, height, hedgeTimeout); hedgedOffer != nil {
+			cancel()
+		}
+	})
+	offered, err = f.fetchOffer(ctx, sources, peers, height, callTimeout)
+	cancel()
+	hedge.Wait()
+	if offered = cmp.Or(offered, hedgedOffer); offered == nil {
+		return nil, nil, err
+	}
+	return offered, sources, nil
+}
+
+// fetchOffer asks sources in turn, each for up to timeout, and returns the first offer whose position peers confirm.
+func (f *Fetcher) fetchOffer(ctx context.Context, sources, peers []uint32, height uint64, timeout time.Duration) (*offer, error) {
 	failures := []error{ErrNoSource}
 	for _, source := range sources {
-		response, err := f.callOne(ctx, source, encodeRequest(requestOffer, height, nil))
+		callContext, cancel := context.WithTimeout(ctx, timeout)
+		response, err := f.Call(callContext, source, encodeRequest(requestOffer, height, nil))
+		cancel()
 		var offered *offer
 		if err == nil {
 			offered, err = verifyOffer(response, f.Genesis)
@@ -267,10 +290,12 @@ func (f *Fetcher) retainOffer(ctx context.Context, candidates, peers []uint32, h
 			err = f.confirmPosition(ctx, offered.metadata, peers)
 		}
 		if err == nil {
-			return offered, sources, nil
+			return offered, nil
 		}
 		// The cause is a peer's, so it must not be classified as a fault of this replica's disk.
-		failures = append(failures, fmt.Errorf("replica %d: %s", source, err.Error()))
+		if failures = append(failures, fmt.Errorf("replica %d: %s", source, err.Error())); ctx.Err() != nil {
+			break
+		}
 	}
-	return nil, nil, errors.Join(failures...)
+	return nil, errors.Join(failures...)
 }

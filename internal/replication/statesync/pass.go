@@ -18,7 +18,7 @@ const (
 	maxWorkersPerSource = 16
 	// workerBytes is the memory of a worker: a usual chunk, its leaves, and the buffers of its segment.
 	workerBytes = 10 << 20
-	// hedgeTimeout limits the second request for a chunk, and so the time that it takes from the first on a narrow link.
+	// hedgeTimeout limits the second request for a chunk or an offer, and so the time that it takes from the first on a narrow link.
 	hedgeTimeout = 3 * time.Second
 	// maxFailureCount is the number of consecutive failed calls after which a worker gives up its source.
 	maxFailureCount = 3
