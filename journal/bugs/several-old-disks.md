@@ -26,7 +26,7 @@ majority are conclusive, and the check ends as before. Otherwise:
 
 - The check waits for all voters, for up to 5 s from the moment at which it would have ended. A voter that is only declared lost is awaited too. One that is still opening its files says so, and gets up to 30 s.
 - Until it has a leader, the replica keeps asking the silent ones. A first answer with a later term resumes the check.
-- It supports no candidate behind the log of a voter that has answered within 5 s, for up to 30 s.
+- It supports no candidate behind the log of a voter that has answered within 5 s, for up to 30 s. `status` gives that as its reason.
 
 **Wrong guess.** I first called the answers conclusive only once the log had reached their commit position, because an old log may have other voters. That delayed the vote of each lagging voter beside a
 stopped one, which `TestNoSupportForALogBehindTheAnswers` showed. The count of changes asks the same question exactly.
@@ -38,6 +38,6 @@ The wait changes the random draws of every simulation. The two tests of the load
 They now start with `CoreConfig.HasNewLog`, which gives each seed its former partition.
 
 **Still open.** The write is lost if every voter that has it stays unreachable for those 5 s (`TestKnownIssueOldDisksLoseTheBlocksOfAnUnreachableVoter`), or exceeds the 30 s.
-If half of the voters have old disks and the leader kept running, they may all give up their Raft ids. Nothing is lost then, but only `restore` continues.
+[Old disks beside a running leader](old-disks-gave-up-their-ids.md) halted the cluster for another reason.
 
 **Tests.** `several_old_disks_test.go` in the simulation and in tests/operations, and `TestInconclusiveCheckWaitsLongerForAVoterThatOpensItsFiles`.

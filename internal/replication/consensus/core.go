@@ -254,10 +254,13 @@ func (c *Core) handleLeaderMessage(m *message) {
 		}
 		return
 	}
-	if m.term >= c.disk.state.Term && m.commit > c.position.Index && !c.hasDurableEntry(entryID{Term: m.entry.Term, Index: m.commit}) {
-		// The leader sends only a commit index that this id acknowledged.
-		c.config.Logger.Warn("raft log lacks an entry that this replica acknowledged", "index", m.commit, "term", m.entry.Term)
-		c.abandonIncarnation()
+	if committed := (entryID{Term: m.entry.Term, Index: m.commit}); m.term >= c.disk.state.Term && m.commit > c.position.Index && !c.hasDurableEntry(committed) {
+		// The leader sends only a commit index that this id acknowledged, so the disk is an old copy, and the library
+		// would panic. The replica keeps its id, which a majority may need, and fetches the entry like those of its check.
+		if check := &c.recovery.check; check.floor.Precedes(committed) {
+			c.config.Logger.Warn("raft log lacks an entry that this replica acknowledged", "index", committed.Index, "term", committed.Term)
+			check.floor = committed
+		}
 		return
 	}
 	c.step(m.toRaft(c.raft.id))

@@ -380,7 +380,7 @@ func requireNoDamagedLog(t *testing.T, files vfs.FS) {
 	}
 }
 
-func TestOldDiskRejoinsUnderNewID(t *testing.T) {
+func TestOldDiskCatchesUpUnderItsID(t *testing.T) {
 	runClusterTest(t, func(c *testCluster) {
 		blocks := c.executeBlocks(10)
 		follower := 1 + c.getNode(0).GetStatus().Leader%3
@@ -393,7 +393,7 @@ func TestOldDiskRejoinsUnderNewID(t *testing.T) {
 		c.replicas[follower].files = backup
 		c.startNode(follower, c.genesis)
 		c.requireBlocks(follower, blocks)
-		c.requireIncarnation(follower, 2)
+		c.requireIncarnation(follower, 1)
 	})
 }
 

@@ -63,6 +63,16 @@ func TestInconclusiveCheckWaitsLongerForAVoterThatOpensItsFiles(t *testing.T) {
 	}
 }
 
+func TestStatusNamesTheWaitForALongerLog(t *testing.T) {
+	s := startScriptedCore(t)
+	s.receive(message{kind: kindAnswer, token: s.core.recovery.token, term: 2, entry: genesisEntry, last: entryID{Term: 2, Index: 5}, isUnconfirmed: true}, 1, 2, 3)
+	s.advanceTime(TickInterval)
+	s.requireStatus(PhaseActive, "a voter with a longer log")
+	if s.advanceTime(answerTimeout); s.core.GetStatus().WaitReason != "" {
+		t.Errorf("status is %+v after those voters have stopped answering, expected no reason", s.core.GetStatus())
+	}
+}
+
 func TestUnconfirmedVotersNeedOneMoreVoteAndAcknowledgement(t *testing.T) {
 	s := startScriptedCoreOf(t, Genesis{Voters: []uint32{0, 1, 2, 3, 4}})
 	s.answerCheck(1, 2, 3)

@@ -1,6 +1,9 @@
 package consensus
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Phase is a replica's progress in recovery.
 type Phase string
@@ -23,7 +26,7 @@ const (
 // Status describes a replica's view of the cluster.
 type Status struct {
 	Phase Phase
-	// WaitReason tells an operator what a replica in PhaseChecking waits for. It may be empty.
+	// WaitReason tells an operator what a replica in PhaseChecking, or one that refuses its own log as a candidate's, waits for. It may be empty.
 	WaitReason string
 	// ClockFault, unless empty, tells an operator why the local clock keeps this replica from doing its part.
 	ClockFault string
@@ -72,6 +75,8 @@ func (c *Core) GetStatus() Status {
 		status.Phase = PhaseJoining
 	case c.recovery.isChecking || c.position.Index < c.recovery.check.floor.Index || member.Replacing || c.disk.durableCommit < c.recovery.replacementEnd || c.awaitsConfirmation():
 		status.Phase, status.WaitReason = PhaseChecking, c.getWaitReason()
+	case !c.raft.isLeader && !c.hasLeader() && c.recovery.check.refusesCandidate(c.disk.last, c.now.Monotonic):
+		status.WaitReason = fmt.Sprintf("waiting up to %v for a voter with a longer log to become the leader, because it may have blocks that several old disks have lost", reachableTimeout)
 	}
 	if c.raft.isLeader {
 		status.HasLeader, status.Leader = true, c.config.Self

@@ -147,3 +147,22 @@ func TestKnownIssueOldDisksLoseTheBlocksOfAnUnreachableVoter(t *testing.T) {
 		t.Errorf("the violation is %v, expected a second history", c.violation)
 	}
 }
+
+// The leader keeps its term, and has recorded acknowledgements that the old disks lack.
+func TestHalfOfTheVotersRestartOnOldDisksBesideARunningLeader(t *testing.T) {
+	runForVoterCounts(t, []int{2, 3, 4, 5, 6, 10}, func(_ *testing.T, c *cluster) {
+		leader, backups := c.findLeader(), map[*machine]disk{}
+		var rolledBack []*machine
+		for offset := range (c.voterCount + 1) / 2 {
+			m := c.machines[(int(leader.index)+1+offset)%c.voterCount]
+			rolledBack, backups[m] = append(rolledBack, m), c.copyDisk(m.disk)
+		}
+		c.runFor(c.drawDuration(time.Second, 20*time.Second))
+		c.crashProcesses(rolledBack)
+		for _, m := range rolledBack {
+			m.disk, m.hasLostData = backups[m], true
+		}
+		c.startProcesses(rolledBack)
+		c.requireProgress(25 * time.Second)
+	})
+}
