@@ -140,6 +140,9 @@ func (p *pipeline) waitForLoggedWrites(ctx context.Context, highest *certificate
 		isComplete := root != nil && surveyed.isFinal && surveyed.err == nil && executedHeight >= committedHeight && checkBackupRoot(&root.Header, highest, blocks) == nil
 		switch isExpired := time.Now().After(deadline); {
 		case isComplete || isExpired && isListed:
+			if root != nil && surveyed.err == nil {
+				survey.finish(root.Header.Height)
+			}
 			return blocks, nil
 		case isExpired || p.replica.pipeline.Load() != p:
 			return nil, p.replica.refuseAsUnavailable()

@@ -41,6 +41,8 @@ type writeSurvey struct {
 	mutex    sync.Mutex
 	// reports has each voter that has been asked. A height is final.
 	reports map[uint32]writeReport
+	// establishedHeight, unless nil, is that of a state for which the survey has ended successfully.
+	establishedHeight *uint64
 }
 
 // writeReport has a height unless it has an error.
@@ -67,6 +69,9 @@ type surveyResult struct {
 func (s *writeSurvey) check(ctx context.Context, signers *certificate.SignerSet, height uint64) surveyResult {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.establishedHeight != nil && height >= *s.establishedHeight {
+		return surveyResult{requiredHeight: *s.establishedHeight, isFinal: true}
+	}
 	var heights []uint64
 	var unconfirmedCount int
 	laterVoters, silentVoters, isFinal := map[uint32]string{}, map[uint32]string{}, true
@@ -98,6 +103,14 @@ func (s *writeSurvey) check(ctx context.Context, signers *certificate.SignerSet,
 			ErrIncompleteBackup, height, confirmedCount, signers.Len(), requiredCount, maxLaterCount, describeVoters(laterVoters, silentVoters))
 	}
 	return result
+}
+
+// finish ends the survey for the states from height on, which check has established. A voter that answers later
+// would report writes that began after the survey.
+func (s *writeSurvey) finish(height uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.establishedHeight = &height
 }
 
 func describeVoters(groups ...map[uint32]string) string {

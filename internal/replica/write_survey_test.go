@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/internal/verify/certificate/certificatetest"
@@ -87,4 +88,32 @@ func TestSurveyHeedsOneLaterReportBesideRestartedVoters(t *testing.T) {
 	if result := runSurvey(t, certificatetest.NewVoters(t, 0, 6).Set, heights, 0, 1); !errors.Is(result.err, ErrIncompleteBackup) {
 		t.Errorf("with two old disks of six, the error is %v, expected ErrIncompleteBackup", result.err)
 	}
+}
+
+// Two voters return while the backup's checkpoint is written, and report the writes of that time.
+func TestFinishedSurveyIgnoresLaterAnswers(t *testing.T) {
+	signers := certificatetest.NewVoters(t, 0, 6).Set
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		survey := &writeSurvey{reports: map[uint32]writeReport{}, ask: func(_ context.Context, voter uint32) writeReport {
+			if position, _ := signers.FindPosition(voter); position >= 2 {
+				return writeReport{height: 10}
+			} else if time.Since(start) < time.Second {
+				return writeReport{err: errors.New("connection refused")}
+			}
+			return writeReport{height: 20}
+		}}
+		survey.check(t.Context(), signers, 10)
+		synctest.Wait()
+		if result := survey.check(t.Context(), signers, 10); result.err != nil || !result.isFinal {
+			t.Fatalf("the result is %+v, expected a final one without an error", result)
+		}
+		survey.finish(10)
+		survey.requests.Wait()
+		for height, expected := range map[uint64]error{9: ErrIncompleteBackup, 10: nil, 11: nil} {
+			if err := survey.check(t.Context(), signers, height).err; !errors.Is(err, expected) {
+				t.Errorf("height %d has the error %v, expected %v", height, err, expected)
+			}
+		}
+	})
 }
