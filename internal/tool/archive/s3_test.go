@@ -19,6 +19,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/proofjoin/proofjoin/internal/tool/archive"
 	"github.com/proofjoin/proofjoin/internal/tool/archive/objectstore"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 )
@@ -111,6 +112,12 @@ func TestArchiveInS3(t *testing.T) {
 			check(t, startFixtureAt(t, getLocation(bucketName, "cluster/"+name)))
 		})
 	}
+	t.Run("unlisted prefix", func(t *testing.T) {
+		t.Parallel()
+		f := startFixtureAt(t, getLocation(bucketName, "cluster//unlisted"))
+		_, err := f.addSnapshotTo(f.archive, archive.SnapshotOptions{})
+		requireError(t, err, "does not list the new snapshot")
+	})
 	t.Run("objects", func(t *testing.T) {
 		t.Parallel()
 		checkObjectStore(t, getLocation(bucketName, ""))

@@ -34,6 +34,8 @@ const (
 // ErrConcurrentSnapshot is the error of the later of two concurrent writers.
 var ErrConcurrentSnapshot = errors.New("another snapshot was added to the archive meanwhile, so this one was discarded")
 
+var errUnlistedSnapshot = errors.New(`the storage does not list the new snapshot, so it was discarded; some S3 servers do that for a prefix with "//", "/./" or "/../"`)
+
 // SnapshotSource is a replica.
 type SnapshotSource interface {
 	// FetchOffer leases a state. previousHeight is that of the newest snapshot, or 0.
@@ -282,23 +284,29 @@ func (a *Archive) commitSnapshot(ctx context.Context, s *snapshot) (int64, error
 			return 0, fmt.Errorf("write object %s: %w", name, err)
 		}
 	}
-	// The name is also free if another writer has used it, and that snapshot has been pruned along with the layers of s.
-	isStale, err := a.isStaleIndex(ctx, s.sequence, content)
-	if isStale {
-		err = errors.Join(ErrConcurrentSnapshot, a.objects.Delete(ctx, name))
+	if err = a.checkIndexIsListed(ctx, s.sequence, content); errors.Is(err, ErrConcurrentSnapshot) || errors.Is(err, errUnlistedSnapshot) {
+		err = errors.Join(err, a.objects.Delete(ctx, name))
 	}
 	return int64(len(compressed)), err
 }
 
-// isStaleIndex reports whether the archive has a snapshot after sequence, but no successor of the index with content.
-func (a *Archive) isStaleIndex(ctx context.Context, sequence uint64, content []byte) (bool, error) {
+// checkIndexIsListed returns an error unless the index with content, which has just been stored as sequence, is the newest
+// or has a successor. Its name is also free if another writer has used it, and that snapshot has been pruned along with this one's layers.
+func (a *Archive) checkIndexIsListed(ctx context.Context, sequence uint64, content []byte) error {
 	sequences, err := a.listSequences(ctx)
-	if err != nil || len(sequences) == 0 || sequences[len(sequences)-1] <= sequence {
-		return false, err
-	}
-	if !slices.Contains(sequences, sequence+1) {
-		return true, nil
+	switch {
+	case err != nil:
+		return err
+	case len(sequences) == 0 || sequences[len(sequences)-1] < sequence:
+		return errUnlistedSnapshot
+	case sequences[len(sequences)-1] == sequence:
+		return nil
+	case !slices.Contains(sequences, sequence+1):
+		return ErrConcurrentSnapshot
 	}
 	next, err := a.readSnapshot(ctx, sequence+1)
-	return err == nil && !bytes.Equal(next.PreviousDigest, computeDigest(content)), err
+	if err == nil && !bytes.Equal(next.PreviousDigest, computeDigest(content)) {
+		return ErrConcurrentSnapshot
+	}
+	return err
 }
