@@ -105,7 +105,7 @@ func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) {
 	case c.needsConcurrentExchange(evidence, maxAge):
 		c.awaitOldExchange(ctx, evidence, maxAge)
 	case !hasRecentExchange && !reliesOnTimestamps(evidence, maxAge, 0):
-		awaitExchange(ctx, c.startNonceExchange(), maxAge)
+		awaitExchange(ctx, c.startNonceExchange(), limitWaitBeforeRequest(ctx, maxAge))
 	case c.needsExchange(evidence) || evidence.ExchangeAge > maxExchangeAge:
 		c.startNonceExchange()
 	}
@@ -116,19 +116,24 @@ func (c *Client) prepareClock(ctx context.Context, maxAge time.Duration) {
 func (c *Client) awaitOldExchange(ctx context.Context, evidence freshness.Evidence, maxAge time.Duration) {
 	transit := max(time.Duration(c.readTransit.Load()), evidence.ExchangeDuration)
 	if run := c.clockTask.getCurrent(); run != nil && time.Since(run.start)+transit > subtractTransit(maxAge) {
-		awaitExchange(ctx, run, maxAge)
+		awaitExchange(ctx, run, limitWaitBeforeRequest(ctx, maxAge))
 	}
 }
 
-// awaitExchange waits for run, unless it is nil. An exchange that takes longer than maxAge proves nothing, and the
-// request then reports why it has no fresh root.
-func awaitExchange(ctx context.Context, run *taskRun, maxAge time.Duration) {
-	if run == nil {
-		return
+// limitWaitBeforeRequest leaves three quarters of the call's remaining time to the request that follows a wait of at most maxAge.
+func limitWaitBeforeRequest(ctx context.Context, maxAge time.Duration) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(maxAge, time.Until(deadline)/4)
 	}
+	return maxAge
+}
+
+// awaitExchange waits for run, for at most timeout. An exchange that takes longer than the freshness bound proves nothing, and the
+// request then reports why it has no fresh root.
+func awaitExchange(ctx context.Context, run *taskRun, timeout time.Duration) {
 	select {
 	case <-run.done:
-	case <-time.After(maxAge):
+	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 }

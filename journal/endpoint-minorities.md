@@ -41,11 +41,25 @@ Three alternating runs on three cores of a busy machine:
 | `BenchmarkConcurrentCalls`, shared, without verification | 8.2, 18.0 and 14.1 µs, 40 allocations | 14.4, 15.5 and 11.5 µs, 40 allocations |
 | A read of one profile from the fake cluster of tests/sdk, including its proof | 285, 283 and 285 µs, 366 allocations | 295, 282 and 248 µs, 367 allocations |
 
+## Any timeout and seven faulty endpoints
+
+The first bound presumed a timeout of 5.4 s, and four faulty endpoints for a large request. A call with 2 s then [asked only paused replicas](bugs/short-timeout-reached-no-live-replica.md).
+The test now draws timeouts of 1 to 30 s and up to seven faulty endpoints.
+
+| Option | Outcome |
+|---|---|
+| Scale the start and the interval of the search with the timeout and the number of endpoints | Rejected. It sped up every search among 60 endpoints, and sent 14 requests where the test of the load allows 13. |
+| A hedge is due at the last attempt's transfer deadline, for up to 12 endpoints | 26 of 3,000 calls failed, after the backoff of an overloaded write. A large request took 12 uploads. Eight refusals are final anyway. |
+| That deadline limits the backoff too, until a majority of at most eight has had the request | 65 of 30,000 failed. Acknowledgments [discarded the waits](bugs/each-upload-discarded-the-waits.md), or canceled an honest endpoint's upload. |
+| Waits survive an acknowledgment, and a canceled upload does not count | Chosen: 0 of 30,000. Two of the vectors changed, each in the time of one cancellation. |
+
+The limit of `TestHedgesToSilentEndpointsAreBounded` for a large request rose from 7 to 8, in both SDKs: seven silent endpoints need eight requests.
+
 ## What remains
 
 - The test has one call of a new client, at the level of the transport. It covers no slots, budget or lasting overload, and not a read together with the nonce or epoch that it waits for.
   An epoch's response may be large, so that request has three quarters of its own timeout, which can start late in the read's.
-- Five silent endpoints in a row still fail a large request, because of the limit on its pending attempts.
+- Eight faulty endpoints in a row can still fail a call, as eight refusals are final.
 - One liar can still take 7.5 s of a call's 10 s. Only a measured rate of the client's link could lower that.
 - The rules for [a long queue and for overtaken reads](../docs/known-issues.md) are unchanged. Both concern honest replicas.
 - Not tried on a device: React Native on Android has five requests for each host even with TLS, where the SDK allows 64 waits.

@@ -95,3 +95,29 @@ func TestOnlyAFinalRefusalTurnsCompactProofsOff(t *testing.T) {
 		}
 	})
 }
+
+// The read waits for a nonce exchange that has no quorum. Its first two attempts can then go to the silent replicas, and a
+// slow first answer has lengthened the hedge delay.
+func TestReadWithAShortTimeoutReachesALiveReplica(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		const clientCount = 30
+		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
+			time.Sleep(250 * time.Millisecond)
+			return cluster.serve(request)
+		})
+		var sessions []*proofjoin.Session
+		for range clientCount {
+			session := cluster.openSession(proofjoin.Options{Timeout: 2 * time.Second})
+			requireName(t, session, "")
+			sessions = append(sessions, session)
+		}
+		cluster.isHalted.Store(true)
+		cluster.intercept(nil)
+		cluster.intercept(func(request exchange) ([]byte, error) { return nil, sleep(request.ctx, time.Hour) }, "r0", "r1")
+		time.Sleep(4 * time.Second)
+		for index, session := range sessions {
+			session.SetMaxAge([]time.Duration{time.Second, 3 * time.Second}[index%2])
+			requireReadError(t, session, proofjoin.ErrStaleRoot)
+		}
+	})
+}

@@ -59,3 +59,16 @@ func (a *attempt) isTrickling(now instant) bool {
 func (a *attempt) showsLostUpload() bool {
 	return a.awaitedUpload != nil && (a.hasFailedAs(Pending) || a.hasFailedAs(Overloaded) && a.target == a.awaitedUpload.target)
 }
+
+// detach lets a small pending attempt run until it is silent. Canceling an HTTP/1.1 request closes its
+// connection, and reconnecting for each lost hedge turns an overload into a collapse.
+func (a *attempt) detach(now instant, hasTimedOut bool) {
+	if !a.isPending {
+		return
+	}
+	if a.isPending, a.hasTimedOut = false, hasTimedOut; a.isLarge() {
+		a.cancelAfter(0)
+	} else {
+		a.cancelAfter(a.start + silenceTimeout - now)
+	}
+}

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -55,7 +56,7 @@ func (t *table) newCall(request *Request, now, deadline instant) *call {
 
 // advance returns an attempt that starts now, or else the time at which it should be called again.
 func (c *call) advance(now instant) (started *attempt, wakeTime instant) {
-	if c.reserved == nil && c.upload != nil && now >= c.upload.transferDeadline {
+	if c.reserved == nil && c.upload != nil && now >= c.upload.transferDeadline && (c.mayUseLoadBalancers() || !c.hasTriedMajority(now)) {
 		c.upload = nil // Nothing proves an acknowledgment.
 	}
 	switch {
@@ -144,10 +145,10 @@ func (c *call) startAttempt(started *attempt, now instant) *attempt {
 		started.isDeclinable = c.mayBeDeclined(started.target, now)
 	}
 	started.class, started.start, started.isPending = c.class, now, true
-	started.transferDeadline = c.getTransferDeadline(now)
 	started.isUpload, started.awaitedUpload = c.request.Upload != nil && c.upload == nil, c.upload
+	started.transferDeadline = c.getTransferDeadline(started)
 	if c.request.MeasuresTime {
-		started.target.suspicionTime = now
+		started.target.suspicionTime, started.transferDeadline = now, min(started.transferDeadline, now+searchInterval)
 	}
 	if !started.isProbe {
 		c.hedgeBase = started
@@ -156,14 +157,22 @@ func (c *call) startAttempt(started *attempt, now instant) *attempt {
 	return started
 }
 
-// getTransferDeadline returns until when a slow link may explain an attempt that starts now. A faulty endpoint can imitate
-// such a link, so all attempts together get at most three quarters of the timeout, and later ones only searchInterval.
-func (c *call) getTransferDeadline(now instant) instant {
-	limit := c.deadline - (c.deadline-c.start)/4
-	if c.request.MeasuresTime {
-		limit = c.start
+// getTransferDeadline returns until when a slow link may explain started. A faulty endpoint can imitate
+// such a link, so all attempts together get three quarters of the timeout, and a majority of later ones a fifth of it.
+// A wait shares that part with its upload.
+func (c *call) getTransferDeadline(started *attempt) instant {
+	timeout := c.deadline - c.start
+	limit, lateInterval := c.deadline-timeout/4, min(searchInterval, timeout/5/time.Duration(c.table.getMajorityCount()))
+	return min(started.start+(c.deadline-started.start)/2, max(limit, cmp.Or(started.awaitedUpload, started).start+lateInterval))
+}
+
+// limitDelay returns dueTime, or the transfer deadline of hedgeBase if that is earlier and the endpoints that have had the request
+// may all be faulty. A replica holds a nonce for a block, so the shorter deadline of its response does not count.
+func (c *call) limitDelay(dueTime, now instant) instant {
+	if limit := c.getTransferDeadline(c.hedgeBase); limit < dueTime && c.preferred == nil && !c.hasTriedMajority(now) {
+		return limit
 	}
-	return min(now+(c.deadline-now)/2, max(limit, now+searchInterval))
+	return dueTime
 }
 
 // setRequestBytes counts the first attempt of joined small writes as small. Those mostly come from a server with a fast
@@ -189,9 +198,14 @@ func (t *table) finishAttempt(finished *attempt, now instant) {
 	}
 }
 
-// continueAt gives the next attempt the endpoint, the route and the slot of previous. The pending attempts are obsolete.
+// continueAt gives the next attempt the endpoint, the route and the slot of previous. The pending attempts are obsolete, except the
+// waits, any of which can return the receipt.
 func (c *call) continueAt(previous *attempt, now instant) {
-	c.detachPending(now, false)
+	for _, other := range c.attempts {
+		if other.awaitedUpload == nil {
+			other.detach(now, false)
+		}
+	}
 	c.reserved = &attempt{target: previous.target, class: c.class, route: previous.route, holdsSlot: previous.holdsSlot}
 	previous.holdsSlot = false
 }
@@ -317,7 +331,7 @@ func (c *call) scheduleRetry(kind Kind, now instant) (isScheduled bool) {
 		}
 	case kind == Overloaded && c.class == Write:
 		c.backoff = maxBackoff
-		c.retryTime += c.takeBackoff()
+		c.retryTime = c.limitDelay(now+c.takeBackoff(), now)
 	case isPromising && len(c.attempts) < maxRefuserCount, len(c.attempts) == 1 && kind != Overloaded:
 	case kind == Overloaded && c.class == Read && !c.table.spendBudget():
 		c.retryTime = never
@@ -371,17 +385,8 @@ func (c *call) close(cause error, now instant) {
 	c.detachPending(now, errors.Is(cause, context.DeadlineExceeded))
 }
 
-// detachPending lets each small pending attempt run until it is silent. Canceling an HTTP/1.1 request closes its
-// connection, and reconnecting for each lost hedge turns an overload into a collapse.
 func (c *call) detachPending(now instant, hasTimedOut bool) {
-	for _, pending := range c.attempts {
-		if pending.isPending {
-			pending.isPending, pending.hasTimedOut = false, hasTimedOut
-			if pending.isLarge() {
-				pending.cancelAfter(0)
-			} else {
-				pending.cancelAfter(pending.start + silenceTimeout - now)
-			}
-		}
+	for _, started := range c.attempts {
+		started.detach(now, hasTimedOut)
 	}
 }

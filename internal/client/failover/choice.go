@@ -30,12 +30,9 @@ type rank [10]int64
 func (c *call) rankEndpoint(target *endpoint, now instant) rank {
 	// The penalties of the others may be the effect of a late exchange, so they come after the suspicion. It cannot make them unreachable.
 	isFirstNonce := c.request.MeasuresTime && len(c.attempts) == 0
-	// Waits use up the honest endpoints, which would send each upload back to one that has dropped it.
-	hasHadUpload := func(a *attempt) bool {
-		return a.awaitedUpload != nil && a.awaitedUpload.target == target || a.isUpload && a.target == target && a.isUse(now)
-	}
 	return rank{
-		toInteger(c.upload == nil && slices.ContainsFunc(c.attempts, hasHadUpload)),
+		// Waits use up the honest endpoints, which would send each upload back to one that has dropped it.
+		toInteger(c.upload == nil && c.hasSentRequest(target, now)),
 		c.countUses(target, now),
 		toInteger(isFirstNonce && target.isUnreachable),
 		toInteger(isFirstNonce) * int64(target.suspicionTime),
@@ -46,6 +43,28 @@ func (c *call) rankEndpoint(target *endpoint, now instant) rank {
 		toInteger(c.isBeingSearched(target, now)),
 		-int64(target.responseTime),
 	}
+}
+
+// hasSentRequest reports whether the call has used target, other than by a request that it has canceled or by a wait
+// for an upload to another endpoint.
+func (c *call) hasSentRequest(target *endpoint, now instant) bool {
+	return slices.ContainsFunc(c.attempts, func(a *attempt) bool {
+		if a.awaitedUpload != nil {
+			return a.awaitedUpload.target == target
+		}
+		return a.target == target && (a.isPending || a.failure != nil) && a.isUse(now)
+	})
+}
+
+// hasTriedMajority reports whether an endpoint that is not faulty has had the request.
+func (c *call) hasTriedMajority(now instant) bool {
+	triedCount := 0
+	for _, target := range c.table.endpoints {
+		if c.hasSentRequest(target, now) {
+			triedCount++
+		}
+	}
+	return triedCount >= c.table.getMajorityCount()
 }
 
 // isBeingSearched makes the calls that search divide the endpoints among them, because the budget would not take each call through all.

@@ -31,7 +31,8 @@ const (
 	// of an upload, so it is presumed to run at minUploadBytesPerSecond.
 	LargeBytes              = 16_000
 	minUploadBytesPerSecond = 10_000
-	maxLargeAttemptCount    = 5
+	// A large request has up to largeAttemptLimit pending attempts, or a majority of the endpoints if that is more.
+	largeAttemptLimit = 5
 
 	minPenalty          = 200 * time.Millisecond
 	invalidPenalty      = 30 * time.Second

@@ -5,7 +5,7 @@ import "slices"
 // hedge returns a hedge that starts now, or else the time at which it should be called again. The call has a pending attempt.
 func (c *call) hedge(now instant) (*attempt, instant) {
 	isDownloading := c.keepFurthestDownload(now)
-	paidTime, regularTime, freeTime := c.getHedgeTimes()
+	paidTime, regularTime, freeTime := c.getHedgeTimes(now)
 	if now < paidTime && c.countPending() == 1 {
 		return nil, paidTime
 	} else if now < paidTime {
@@ -15,7 +15,7 @@ func (c *call) hedge(now instant) (*attempt, instant) {
 	quietTime := c.attempts[slices.IndexFunc(c.attempts, func(a *attempt) bool { return a.isPending })].getQuietTime()
 	hasSlot := c.table.hasFreeSlot(target, c.class)
 	switch {
-	case isDownloading, c.hedgeBase.isLarge() && c.countCurrent() >= maxLargeAttemptCount:
+	case isDownloading, c.hedgeBase.isLarge() && c.countCurrent() >= max(largeAttemptLimit, c.table.getMajorityCount()):
 	case now < regularTime && c.isBeingSearched(target, now):
 	case now < freeTime && (!hasSlot || l.queue.Len() > 0 || !c.table.spendBudget()):
 		// While calls queue, an attempt is slow because of the load.
@@ -34,7 +34,7 @@ func (c *call) hedge(now instant) (*attempt, instant) {
 }
 
 // getHedgeTimes returns when the next hedge may start if the budget pays for it, when it would without a search, and when it needs no budget.
-func (c *call) getHedgeTimes() (paidTime, regularTime, freeTime instant) {
+func (c *call) getHedgeTimes(now instant) (paidTime, regularTime, freeTime instant) {
 	base := c.hedgeBase
 	if base.isLarge() {
 		freeTime = min(base.start+base.getUploadTime()+c.hedgeDelay, base.transferDeadline)
@@ -49,7 +49,7 @@ func (c *call) getHedgeTimes() (paidTime, regularTime, freeTime instant) {
 	if maySearch := c.preferred == nil && c.countCurrent() < min(maxSearchWidth, len(c.table.endpoints)); maySearch {
 		paidTime = min(paidTime, max(base.start, c.start+2*silenceTimeout)+searchInterval)
 	}
-	return paidTime, base.start + delay, freeTime
+	return c.limitDelay(paidTime, now), base.start + delay, freeTime
 }
 
 // countCurrent counts the pending attempts, except the waits for an upload that the call has given up.

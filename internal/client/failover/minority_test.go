@@ -39,16 +39,18 @@ func newFaultyRule(random *rand.Rand, endpointIndex int, step string, call *scri
 	return rule
 }
 
-// newMinorityScenario returns one call of a new client, whose first 1 to 4 endpoints are the greatest minority and faulty.
+// newMinorityScenario returns one call of a new client, whose first 1 to 7 endpoints are the greatest minority and faulty.
+// The other endpoints answer in 2.1% of the timeout.
 func newMinorityScenario(seed uint64) *vector {
 	random := rand.New(rand.NewPCG(seed, 0))
 	calls := []*scriptedCall{
 		{}, {RequestBytes: 85_000}, {Class: "background", MeasuresTime: true},
 		{Class: "write"}, {Class: "write", UploadBytes: 20_000}, {Class: "write", UploadBytes: 60_000}, {Class: "write", UploadBytes: 1_000_000},
 	}
-	call, faultyCount := calls[random.IntN(len(calls))], 1+random.IntN(4)
+	call, faultyCount := calls[random.IntN(len(calls))], 1+random.IntN(7)
 	v := &vector{Description: fmt.Sprint("seed ", seed), Calls: []*scriptedCall{call}}
 	v.Options.EndpointCount = 2*faultyCount + 1 + random.IntN(2)
+	v.Options.TimeoutMS = []int{1000, 2000, 5000, 10_000, 10_000, 30_000}[random.IntN(6)]
 	steps := []string{"wait"}
 	if call.UploadBytes > 0 {
 		steps = append(steps, "upload")
@@ -61,8 +63,8 @@ func newMinorityScenario(seed uint64) *vector {
 		}
 	}
 	v.Rules = append(v.Rules,
-		&scriptRule{Step: "upload", Reply: "valid", DelayMS: 53, Forwards: true},
-		&scriptRule{Reply: "valid", DelayMS: 211, AfterForward: call.UploadBytes > 0},
+		&scriptRule{Step: "upload", Reply: "valid", DelayMS: 53 * v.Options.TimeoutMS / 10_000, Forwards: true},
+		&scriptRule{Reply: "valid", DelayMS: 211 * v.Options.TimeoutMS / 10_000, AfterForward: call.UploadBytes > 0},
 		&scriptRule{Reply: "pending", DelayMS: 3000})
 	return v
 }

@@ -169,6 +169,9 @@ func (t *table) getHedgeDelay(class Class) time.Duration {
 	return max(delay, minBlockHedgeDelay)
 }
 
+// getMajorityCount returns how many endpoints a call has to try until one of them is not faulty, up to maxRefuserCount.
+func (t *table) getMajorityCount() int { return min(len(t.endpoints)/2+1, maxRefuserCount) }
+
 func (t *table) spendBudget() bool {
 	if t.budget < attemptCost {
 		return false

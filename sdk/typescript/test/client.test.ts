@@ -35,6 +35,7 @@ import { decodeValue, encodeValue } from "../src/verifier/value.js";
 import { encodeOperations } from "../src/write/operation.js";
 import { signWrite } from "../src/write/write.js";
 import { runCall } from "./conformance.js";
+import { mockTime } from "./simulated_time.js";
 import { answerFromVector, createVectorClient, findVector, loadVectorFile } from "./vector_file.js";
 
 const file = loadVectorFile("proofs.json");
@@ -434,6 +435,17 @@ test("by default, a single endpoint that answers no nonce gives a new client no 
   await assert.rejects(readFeed(session, FEED), { code: "clock_skew" });
   const longerBound = createMockClient([answerHonestly], { trustWallClock: false, maxAgeMs: 60_000, timeoutMs: 2500 });
   await assert.rejects(readFeed(longerBound.session, FEED), { code: "clock_skew" });
+});
+
+test("a read that waits for a nonce exchange without a quorum still has the time to ask a replica", async (context) => {
+  const advanceTime = mockTime(context);
+  const lagOrHoldNonce: Behavior = (url, signal) => (url.includes("/v1/nonce") ? neverAnswer : refuseWith(4, 503))(url, signal);
+  const { session } = createMockClient([neverAnswer, neverAnswer, lagOrHoldNonce, lagOrHoldNonce], {
+    trustWallClock: false,
+    maxAgeMs: 3000,
+    timeoutMs: 2000,
+  });
+  await Promise.all([assert.rejects(readFeed(session, FEED), { code: "stale_root" }), advanceTime(10_000)]);
 });
 
 test("a replica that was removed does not keep a client in its epoch", async () => {

@@ -68,7 +68,7 @@ for (const requestClass of ["read", "write", "background"] as const) {
 for (const [overrides, maxRequestCount] of [
   [{ endpointCount: 60 }, 13],
   [{ endpointCount: 4 }, 7],
-  [{ bodyBytes: 20_000 }, 7],
+  [{ bodyBytes: 20_000 }, 8],
   [{ maxAttempts: 6 }, 6],
   [{ preferredEndpoint: "http://r0" }, 7],
 ] as const) {

@@ -66,7 +66,8 @@ export class ClockChecker {
     const evidence = this.connection.time.getEvidence();
     const hasRecentExchange = (evidence.exchange?.age ?? Infinity) + this.readTransit <= subtractTransit(maxAgeMs);
     if (this.needsConcurrentExchange(evidence, maxAgeMs)) return this.awaitOldExchange(evidence, maxAgeMs, deadline);
-    if (!hasRecentExchange && !reliesOnTimestamps(evidence, maxAgeMs)) return deadline.race(this.startExchange(), maxAgeMs);
+    if (!hasRecentExchange && !reliesOnTimestamps(evidence, maxAgeMs))
+      return deadline.race(this.startExchange(), limitWaitBeforeRequest(deadline, maxAgeMs));
     if (needsExchange(evidence) || (evidence.exchange?.age ?? 0) > MAX_EXCHANGE_AGE) void this.startExchange();
     return undefined;
   }
@@ -78,7 +79,8 @@ export class ClockChecker {
   private async awaitOldExchange(evidence: Evidence, maxAgeMs: number, deadline: Deadline): Promise<void> {
     const { current, startTime } = this.exchangeTask;
     const transit = Math.max(this.readTransit, evidence.exchange?.duration ?? 0);
-    if (current && 1000 * (performance.now() - startTime) + transit > subtractTransit(maxAgeMs)) await deadline.race(current, maxAgeMs);
+    if (current && 1000 * (performance.now() - startTime) + transit > subtractTransit(maxAgeMs))
+      await deadline.race(current, limitWaitBeforeRequest(deadline, maxAgeMs));
   }
 
   /**
@@ -233,6 +235,11 @@ export class ClockChecker {
       pool.call({ class: "background", path: "/v1/nonce", measuresTime: true, prepare }, deadline),
     );
   }
+}
+
+/** Leaves three quarters of the call's remaining time to the request that follows a wait of at most `maxAgeMs`. */
+function limitWaitBeforeRequest({ endTime }: Deadline, maxAgeMs: number): number {
+  return Math.min(maxAgeMs, (endTime - performance.now()) / 4);
 }
 
 function needsExchange({ exchange, trustedTime }: Evidence): boolean {

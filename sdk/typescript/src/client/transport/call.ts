@@ -12,7 +12,8 @@ const SEARCH_DELAY_MS = 4000;
 const SEARCH_INTERVAL_MS = 400;
 const PROBE_INTERVAL_MS = 250;
 const POLL_INTERVAL_MS = 50;
-const MAX_LARGE_ATTEMPT_COUNT = 5;
+/** A large request has this many pending attempts, or a majority of the endpoints if that is more. */
+const LARGE_ATTEMPT_LIMIT = 5;
 const MIN_BACKOFF_MS = 20;
 /** In a lasting overload, an older call repeats an endpoint only with an upload or after an outage, so it fails within 1.5 s. */
 const MAX_SHED_RETRY_AGE_MS = 500;
@@ -111,6 +112,11 @@ export class Call<T> {
     return this.table.endpoints.length < MIN_REFUSAL_COUNT;
   }
 
+  /** How many endpoints a call has to try until one of them is not faulty, up to `MAX_REFUSER_COUNT`. */
+  private get majorityCount(): number {
+    return Math.min(Math.floor(this.table.endpoints.length / 2) + 1, MAX_REFUSER_COUNT);
+  }
+
   /** A NAT may have dropped all idle connections to the only endpoint. `fetch` cannot close them, and each attempt uses up one. */
   private get searchesConnections(): boolean {
     const { endpoints, options, openAttempts } = this.table;
@@ -133,7 +139,9 @@ export class Call<T> {
   private advance(now: number): number {
     if (now >= this.deadline.endTime || this.isQueued || this.attempts.length >= this.maxAttempts) return Infinity;
     if (this.reserved) return this.startAttempt(this.reserved, now);
-    if (this.upload && now >= this.upload.transferDeadline) this.upload = undefined; // Nothing proves an acknowledgment.
+    // Nothing proves an acknowledgment.
+    if (this.upload && now >= this.upload.transferDeadline && (this.mayUseLoadBalancers || !this.hasTriedMajority(now)))
+      this.upload = undefined;
     if (this.retryTime <= now) return this.startRetry(now);
     const [oldest] = this.pending;
     return Math.min(this.retryTime, oldest && this.hedgeBase ? this.startHedge(oldest, this.hedgeBase, now) : Infinity);
@@ -145,8 +153,12 @@ export class Call<T> {
       table.cursor++;
       attempt.isDeclinable = this.mayBeDeclined(attempt.target, now);
     }
-    Object.assign(attempt, { start: now, transferDeadline: this.getTransferDeadline(now), awaitedUpload: this.upload });
-    if (request.measuresTime) attempt.target.suspicionTime = now;
+    Object.assign(attempt, { start: now, awaitedUpload: this.upload });
+    attempt.transferDeadline = this.getTransferDeadline(attempt);
+    if (request.measuresTime) {
+      attempt.target.suspicionTime = now;
+      attempt.transferDeadline = Math.min(attempt.transferDeadline, now + SEARCH_INTERVAL_MS);
+    }
     this.reserved = attempt; // If the next line throws, `close` frees the slot.
     const { body, verify } = request.upload && !this.upload ? { body: request.upload(), verify: undefined } : request.prepare();
     const isJoinedWrite = request.class === "write" && !request.upload && this.attempts.length === 0;
@@ -167,13 +179,22 @@ export class Call<T> {
   }
 
   /**
-   * Returns until when a slow link may explain an attempt that starts now. A faulty endpoint can imitate such a link, so all
-   * attempts together get at most three quarters of the timeout, and later ones only `SEARCH_INTERVAL_MS`.
+   * Returns until when a slow link may explain an attempt. A faulty endpoint can imitate such a link, so all
+   * attempts together get three quarters of the timeout, and a majority of later ones a fifth of it. A wait shares that part with its upload.
    */
-  private getTransferDeadline(now: number): number {
+  private getTransferDeadline({ start, awaitedUpload }: Attempt): number {
     const { endTime } = this.deadline;
-    const limit = this.request.measuresTime ? this.start : (this.start + 3 * endTime) / 4;
-    return Math.min((now + endTime) / 2, Math.max(limit, now + SEARCH_INTERVAL_MS));
+    const lateIntervalMs = Math.min(SEARCH_INTERVAL_MS, (endTime - this.start) / 5 / this.majorityCount);
+    return Math.min((start + endTime) / 2, Math.max((this.start + 3 * endTime) / 4, (awaitedUpload?.start ?? start) + lateIntervalMs));
+  }
+
+  /**
+   * Returns `dueTime`, or the transfer deadline of `hedgeBase` if that is earlier and the endpoints that have had the request may
+   * all be faulty. A replica holds a nonce for a block, so the shorter deadline of its response does not count.
+   */
+  private limitDelay(dueTime: number, now: number): number {
+    const limit = this.hedgeBase ? this.getTransferDeadline(this.hedgeBase) : Infinity;
+    return limit < dueTime && !this.preferred && !this.hasTriedMajority(now) ? limit : dueTime;
   }
 
   /** Reports whether the call loses little if `target` refuses it as busy. A single endpoint may be a load balancer. */
@@ -191,7 +212,8 @@ export class Call<T> {
     if (request.startsAtLastResponder && attempts.length === 0) return findLeast(table.endpoints, ({ responseTime }) => [-responseTime]);
     const spreadsLoad = attempts.length === 0 && !request.upload && (request.class !== "background" || this.maxAttempts === 1);
     const getRank = (target: Endpoint) => [
-      Number(request.upload !== undefined && !this.upload && this.hasHadUpload(target, now)),
+      // Waits use up the honest endpoints, which would send each upload back to one that has dropped it.
+      Number(!this.upload && this.hasSentRequest(target, now)),
       this.listUses(target, now).length,
       // The penalties of the others may be the effect of a late exchange, so they come after the suspicion. It cannot make them unreachable.
       Number(request.measuresTime === true && attempts.length === 0 && target.isUnreachable),
@@ -219,10 +241,18 @@ export class Call<T> {
     return this.attempts.filter((earlier) => earlier.target === target && !hasRecovered(earlier));
   }
 
-  /** Waits use up the honest endpoints, which would send each upload back to one that has dropped it. */
-  private hasHadUpload(target: Endpoint, now: number): boolean {
+  /** Reports whether the call has used `target`, other than by a request that it has canceled or by a wait for an upload to another. */
+  private hasSentRequest(target: Endpoint, now: number): boolean {
     const hasAcknowledged = this.attempts.some(({ awaitedUpload }) => awaitedUpload?.target === target);
-    return hasAcknowledged || this.listUses(target, now).some(({ awaitedUpload }) => !awaitedUpload);
+    return (
+      hasAcknowledged ||
+      this.listUses(target, now).some(({ awaitedUpload, isPending, failureKind }) => !awaitedUpload && (isPending || failureKind))
+    );
+  }
+
+  /** Reports whether an endpoint that is not faulty has had the request. */
+  private hasTriedMajority(now: number): boolean {
+    return this.table.endpoints.filter((target) => this.hasSentRequest(target, now)).length >= this.majorityCount;
   }
 
   /** Starts or queues the first attempt, or the one that follows a failure. */
@@ -258,10 +288,10 @@ export class Call<T> {
     const isDownloading = this.keepFurthestDownload(now);
     // The waits for an upload that the call has given up limit no hedge.
     const pendingCount = this.pending.filter(({ awaitedUpload }) => awaitedUpload === this.upload).length;
-    const { dueTime, regularTime, freeTime } = this.getHedgeTimes(base, pendingCount);
+    const { dueTime, regularTime, freeTime } = this.getHedgeTimes(base, pendingCount, now);
     const pollTime = now + POLL_INTERVAL_MS;
     if (now < dueTime) return this.pending.length === 1 ? dueTime : Math.min(dueTime, pollTime);
-    if (isDownloading || (base.uploadMs > 0 && pendingCount >= MAX_LARGE_ATTEMPT_COUNT)) return pollTime;
+    if (isDownloading || (base.uploadMs > 0 && pendingCount >= Math.max(LARGE_ATTEMPT_LIMIT, this.majorityCount))) return pollTime;
     const lane = table.lanes[request.class];
     const target = this.chooseTarget(now);
     const hasSlot = this.hasFreeSlot(target);
@@ -279,7 +309,7 @@ export class Call<T> {
   }
 
   /** Returns when the next hedge is due, when it would be without a search, and when it needs no budget. */
-  private getHedgeTimes(base: Attempt, pendingCount: number): { dueTime: number; regularTime: number; freeTime: number } {
+  private getHedgeTimes(base: Attempt, pendingCount: number, now: number): { dueTime: number; regularTime: number; freeTime: number } {
     const largeTime = Math.min(base.start + base.uploadMs + this.hedgeDelayMs, base.transferDeadline);
     if (base.uploadMs > 0) return { dueTime: largeTime, regularTime: largeTime, freeTime: largeTime };
     // With TCP and TLS, the first request to an endpoint takes three round trips.
@@ -288,7 +318,11 @@ export class Call<T> {
     const maySearch =
       !this.preferred && (pendingCount < Math.min(MAX_SEARCH_WIDTH, this.table.endpoints.length) || this.searchesConnections);
     const searchTime = maySearch ? Math.max(base.start, this.start + SEARCH_DELAY_MS) + SEARCH_INTERVAL_MS : Infinity;
-    return { dueTime: Math.min(regularTime, searchTime), regularTime, freeTime: Math.max(regularTime, base.start + LOSS_TIMEOUT_MS) };
+    return {
+      dueTime: this.limitDelay(Math.min(regularTime, searchTime), now),
+      regularTime,
+      freeTime: Math.max(regularTime, base.start + LOSS_TIMEOUT_MS),
+    };
   }
 
   /** Reports whether a response is advancing. Two would share the client's link, so it cancels all but the one that has come furthest. */
@@ -313,10 +347,10 @@ export class Call<T> {
     if (this.hasReleasedConnection) oldest.cancel();
   }
 
-  /** Gives the next attempt the endpoint, the route and the slot of `previous`. The pending attempts are obsolete. */
+  /** Gives the next attempt the endpoint, the route and the slot of `previous`. Any pending wait can still return the receipt. */
   private continueAt({ target, route }: Attempt): void {
     this.reserved = new Attempt(this.table, this.request.class, target, route);
-    for (const attempt of this.pending) attempt.detach(false);
+    for (const attempt of this.pending) if (!attempt.awaitedUpload) attempt.detach(false);
   }
 
   /** Waits first at the replica that has acknowledged the upload, which alone learns if the leader sheds it. */
@@ -418,7 +452,7 @@ export class Call<T> {
     }
     if (kind === "overloaded" && request.class === "write") {
       this.backoffMs = MAX_BACKOFF_MS;
-      return this.takeBackoffMs();
+      return this.limitDelay(now + this.takeBackoffMs(), now) - now;
     }
     if (isPromising || (attempts.length === 1 && kind !== "overloaded")) return 0;
     const paysNow = kind === "overloaded" && request.class === "read";
