@@ -46,6 +46,9 @@ type http2Connection struct {
 	streams         map[uint32]*http2Stream
 	busyStreamCount int
 	lastStreamID    uint32
+	// maxResetStreamID is the highest stream that the replica has reset, or ignored after GOAWAY. The client may not know
+	// that yet, so the frames of closed streams up to this one are no error.
+	maxResetStreamID uint32
 	// coveredStream is nil, or the stream that the connection's share covers.
 	coveredStream *http2Stream
 	// sendWindow limits the bytes of DATA frames on the connection. Each stream starts with initialStreamWindow.

@@ -71,6 +71,7 @@ func TestHTTP2Frames(t *testing.T) {
 	t.Run("blocked socket", f.testBlockedSocket)
 	t.Run("stream errors", f.testStreamErrors)
 	t.Run("connection errors", f.testConnectionErrors)
+	t.Run("header of a closed stream", f.testHeaderOfAClosedStream)
 	t.Run("stream limit", f.testStreamLimit)
 	t.Run("unread pings", f.testUnreadPings)
 	t.Run("random frames", f.testRandomFrames)
@@ -154,15 +155,13 @@ func (f *frameFixture) testBlockedSocket(t *testing.T) {
 			}
 			return isData && data.StreamEnded() && data.StreamID%4 == 1
 		})
-		// On a slow machine, the end of such a burst waits for longer than minQueueTimeout.
-		if body := bodies[last.Header().StreamID]; !bytes.Equal(body, errQueueTimeout.Append(nil)) {
-			f.requireProof(t, body)
-		}
+		f.requireProof(t, bodies[last.Header().StreamID])
 	}
 	f.requireFeed(t, c, 1+2*streamCount)
 }
 
 func (f *frameFixture) testStreamErrors(t *testing.T) {
+	const indexedGet, indexedRootPath = 0x82, 0x84 // These are fields of HPACK's static table.
 	for name, test := range map[string]struct {
 		send           func(c *frameClient) error
 		expectedStatus string
@@ -179,6 +178,28 @@ func (f *frameFixture) testStreamErrors(t *testing.T) {
 		}, "FLOW_CONTROL_ERROR"},
 		"negative length": {func(c *frameClient) error { c.sendHeader(1, api.QueryPath, -1); return nil }, "PROTOCOL_ERROR"},
 		"invalid field":   {func(c *frameClient) error { c.sendRequest(1, api.QueryPath, f.feed, "name", "a\r\nb"); return nil }, "PROTOCOL_ERROR"},
+		"field of a connection": {func(c *frameClient) error {
+			c.sendRequest(1, api.QueryPath, f.feed, "transfer-encoding", "chunked")
+			return nil
+		}, "PROTOCOL_ERROR"},
+		"transfer coding": {func(c *frameClient) error { c.sendRequest(1, api.QueryPath, f.feed, "te", "gzip"); return nil }, "PROTOCOL_ERROR"},
+		"trailers coding": {func(c *frameClient) error { c.sendRequest(1, api.QueryPath, f.feed, "te", "trailers"); return nil }, "200"},
+		"no scheme": {func(c *frameClient) error {
+			return c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{indexedGet, indexedRootPath}, EndHeaders: true, EndStream: true})
+		}, "PROTOCOL_ERROR"},
+		"data after the response": {func(c *frameClient) error {
+			c.sendRequest(1, api.QueryPath, f.feed)
+			c.requireOutcome(1, "200")
+			return c.WriteData(1, true, nil)
+		}, "STREAM_CLOSED"},
+		"data after the client's reset": {func(c *frameClient) error {
+			c.sendHeader(1, api.QueryPath, 1)
+			return errors.Join(c.WriteRSTStream(1, http2.ErrCodeCancel), c.WriteData(1, true, []byte{1}))
+		}, "STREAM_CLOSED"},
+		"trailers after the replica's reset": {func(c *frameClient) error {
+			c.sendHeader(1, api.QueryPath, -1)
+			return c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0, 1, 'a', 1, 'b'}, EndHeaders: true, EndStream: true})
+		}, "PROTOCOL_ERROR"},
 		"large header": {func(c *frameClient) error {
 			c.sendRequest(1, api.QueryPath, f.feed, "name", strings.Repeat("a", smallBodyBytes))
 			return nil
@@ -191,6 +212,7 @@ func (f *frameFixture) testStreamErrors(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := f.connect(t)
+			requireNoError(t, c.WriteWindowUpdate(0, 1<<30))
 			requireNoError(t, test.send(c))
 			c.requireOutcome(1, test.expectedStatus)
 			f.requireFeed(t, c, 3)
@@ -206,13 +228,17 @@ func (f *frameFixture) testConnectionErrors(t *testing.T) {
 		payload      []byte
 		expectedCode http2.ErrCode
 	}{
-		"large frame":         {http2.FrameData, 0, 1, make([]byte, maxFrameBytes+1), http2.ErrCodeFrameSize},
-		"data without header": {http2.FrameData, 0, 1, nil, http2.ErrCodeProtocol},
-		"even stream":         {http2.FrameHeaders, http2.FlagHeadersEndHeaders, 2, nil, http2.ErrCodeProtocol},
-		"unknown table index": {http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, []byte{0xfe}, http2.ErrCodeCompression},
-		"lone continuation":   {http2.FrameContinuation, http2.FlagContinuationEndHeaders, 1, nil, http2.ErrCodeProtocol},
-		"window overflow":     {http2.FrameWindowUpdate, 0, 0, []byte{0x7f, 0xff, 0xff, 0xff}, http2.ErrCodeFlowControl},
-		"invalid setting":     {http2.FrameSettings, 0, 0, []byte{0, byte(http2.SettingEnablePush), 0, 0, 0, 2}, http2.ErrCodeProtocol},
+		"large frame":          {http2.FrameData, 0, 1, make([]byte, maxFrameBytes+1), http2.ErrCodeFrameSize},
+		"data without header":  {http2.FrameData, 0, 1, nil, http2.ErrCodeProtocol},
+		"even stream":          {http2.FrameHeaders, http2.FlagHeadersEndHeaders, 2, nil, http2.ErrCodeProtocol},
+		"idle stream's reset":  {http2.FrameRSTStream, 0, 1, make([]byte, 4), http2.ErrCodeProtocol},
+		"idle stream's window": {http2.FrameWindowUpdate, 0, 1, []byte{0, 0, 0, 1}, http2.ErrCodeProtocol},
+		"cyclic priority":      {http2.FramePriority, 0, 1, []byte{0, 0, 0, 1, 0}, http2.ErrCodeProtocol},
+		"cyclic header":        {http2.FrameHeaders, http2.FlagHeadersEndHeaders | http2.FlagHeadersPriority, 1, []byte{0, 0, 0, 1, 0}, http2.ErrCodeProtocol},
+		"unknown table index":  {http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, []byte{0xfe}, http2.ErrCodeCompression},
+		"lone continuation":    {http2.FrameContinuation, http2.FlagContinuationEndHeaders, 1, nil, http2.ErrCodeProtocol},
+		"window overflow":      {http2.FrameWindowUpdate, 0, 0, []byte{0x7f, 0xff, 0xff, 0xff}, http2.ErrCodeFlowControl},
+		"invalid setting":      {http2.FrameSettings, 0, 0, []byte{0, byte(http2.SettingEnablePush), 0, 0, 0, 2}, http2.ErrCodeProtocol},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := f.connect(t)
@@ -225,6 +251,17 @@ func (f *frameFixture) testConnectionErrors(t *testing.T) {
 			}
 			f.requireFeed(t, f.connect(t), 1)
 		})
+	}
+}
+
+func (f *frameFixture) testHeaderOfAClosedStream(t *testing.T) {
+	for _, streamID := range []uint32{1, 3} {
+		c := f.connect(t)
+		f.requireFeed(t, c, 3)
+		c.sendHeader(streamID, api.QueryPath, 0)
+		if code := c.readGoAway().ErrCode; code != http2.ErrCodeProtocol {
+			t.Errorf("after a header of stream %d, GOAWAY has the code %s, expected %s", streamID, code, http2.ErrCodeProtocol)
+		}
 	}
 }
 

@@ -171,15 +171,21 @@ func (h *http2Connection) handleUnits(parser *frameParser, input []byte) (remain
 	return input, nil
 }
 
-// handleFrame ignores priorities, unknown types, and the frames of streams that have ended.
+// handleFrame ignores valid priorities and unknown types.
 func (h *http2Connection) handleFrame(frame http2.Frame) error {
 	streamID := frame.Header().StreamID
 	stream := h.streams[streamID]
+	switch frame.(type) {
+	case *http2.DataFrame, *http2.WindowUpdateFrame, *http2.RSTStreamFrame:
+		if h.isStreamIdle(streamID) {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
+	}
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		return h.handleHeaders(frame, stream)
 	case *http2.DataFrame:
-		return h.handleData(frame, stream)
+		h.handleData(frame, stream)
 	case *http2.WindowUpdateFrame:
 		return h.handleWindowUpdate(frame, stream)
 	case *http2.SettingsFrame:
@@ -192,10 +198,19 @@ func (h *http2Connection) handleFrame(frame http2.Frame) error {
 		if !frame.IsAck() {
 			h.writeFrame(http2.FramePing, http2.FlagPingAck, 0, frame.Data[:])
 		}
+	case *http2.PriorityFrame:
+		if frame.StreamDep == streamID {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
 	case *http2.PushPromiseFrame:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	return nil
+}
+
+// isStreamIdle reports whether no HEADERS frame has opened streamID. The replica opens no stream, and 0 is the connection.
+func (h *http2Connection) isStreamIdle(streamID uint32) bool {
+	return streamID > h.lastStreamID || streamID != 0 && streamID%2 == 0
 }
 
 func (h *http2Connection) handleHeaders(frame *http2.MetaHeadersFrame, stream *http2Stream) error {
@@ -203,24 +218,25 @@ func (h *http2Connection) handleHeaders(frame *http2.MetaHeadersFrame, stream *h
 		h.countInput(int(field.Size()))
 	}
 	switch streamID := frame.StreamID; {
-	case streamID%2 == 0:
+	case streamID%2 == 0, frame.Priority.StreamDep == streamID:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case stream != nil && frame.StreamEnded():
 		stream.receiveData(nil, true) // No proxy has checked the trailers, so they are dropped.
 	case stream != nil:
 		h.resetStream(streamID, http2.ErrCodeProtocol)
 	case streamID > h.lastStreamID:
-		if h.lastStreamID = streamID; !h.isGoingAway {
+		if h.lastStreamID = streamID; h.isGoingAway {
+			h.maxResetStreamID = streamID
+		} else {
 			h.openStream(frame)
 		}
+	case streamID > h.maxResetStreamID:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	return nil
 }
 
-func (h *http2Connection) handleData(frame *http2.DataFrame, stream *http2Stream) error {
-	if frame.StreamID > h.lastStreamID {
-		return http2.ConnectionError(http2.ErrCodeProtocol)
-	}
+func (h *http2Connection) handleData(frame *http2.DataFrame, stream *http2Stream) {
 	if h.receivedBytes += frame.Length; h.receivedBytes >= connectionWindowBytes/4 {
 		h.writeIntegerFrame(http2.FrameWindowUpdate, 0, h.receivedBytes)
 		h.receivedBytes = 0
@@ -229,8 +245,9 @@ func (h *http2Connection) handleData(frame *http2.DataFrame, stream *http2Stream
 		paddingBytes := int(frame.Length) - len(frame.Data())
 		stream.renewReceiveWindow(paddingBytes)
 		stream.receiveData(frame.Data(), frame.StreamEnded())
+	} else if frame.StreamID > h.maxResetStreamID {
+		h.resetStream(frame.StreamID, http2.ErrCodeStreamClosed)
 	}
-	return nil
 }
 
 func (h *http2Connection) handleWindowUpdate(frame *http2.WindowUpdateFrame, stream *http2Stream) error {

@@ -122,9 +122,9 @@ func (f *frameFixture) testHeaderAmplification(t *testing.T) {
 	const firstDynamicIndex, indexedField = 62, 0x80
 	amplifier, other := f.connect(t), f.connect(t)
 	other.ping()
-	amplifier.sendRequest(1, api.QueryPath, f.feed, "name", strings.Repeat("a", 4000))
-	amplifier.requireOutcome(1, "200")
-	// The frames belong to the closed stream, so only the pings have answers.
+	amplifier.sendHeader(1, api.QueryPath, -1, "name", strings.Repeat("a", 4000))
+	amplifier.requireOutcome(1, "PROTOCOL_ERROR")
+	// The frames belong to a stream that the replica has reset, so only the pings have answers.
 	ping := appendFrame(nil, http2.FramePing, 0, 0, make([]byte, 8))
 	headers := appendFrame(nil, http2.FrameHeaders, http2.FlagHeadersEndHeaders, 1, bytes.Repeat([]byte{indexedField | firstDynamicIndex}, 8))
 	// One write lets the replica find all records at once.

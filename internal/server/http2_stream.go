@@ -4,11 +4,13 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
@@ -50,7 +52,7 @@ type http2Stream struct {
 // openStream needs the mutex. It resets a stream beyond a limit, because a refusal could wait for the client.
 func (h *http2Connection) openStream(frame *http2.MetaHeadersFrame) {
 	contentLength, isValid := getContentLength(frame)
-	if !isValid || frame.PseudoValue("method") == "" || frame.PseudoValue("path") == "" && !frame.Truncated {
+	if !isValid || hasMalformedFields(frame) {
 		h.resetStream(frame.StreamID, http2.ErrCodeProtocol)
 		return
 	}
@@ -84,6 +86,20 @@ func (h *http2Connection) openStream(frame *http2.MetaHeadersFrame) {
 	if contentLength == unknownLength || contentLength > smallBodyBytes || stream.headerErr != nil {
 		stream.start(h.owner.worker)
 	}
+}
+
+// hasMalformedFields applies the rules of RFC 9113, sections 8.2.2 and 8.3.1, that http2.Framer does not check.
+func hasMalformedFields(frame *http2.MetaHeadersFrame) bool {
+	if frame.PseudoValue("method") == "" || !frame.Truncated && (frame.PseudoValue("path") == "" || frame.PseudoValue("scheme") == "") {
+		return true
+	}
+	return slices.ContainsFunc(frame.RegularFields(), func(field hpack.HeaderField) bool {
+		switch field.Name {
+		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+			return true
+		}
+		return field.Name == "te" && !strings.EqualFold(field.Value, "trailers")
+	})
 }
 
 // getContentLength returns unknownLength for a body that declares none.
@@ -123,6 +139,7 @@ func (r *request) copyHeader(frame *http2.MetaHeadersFrame, contentLength int) e
 // resetStream needs the mutex.
 func (h *http2Connection) resetStream(streamID uint32, code http2.ErrCode) {
 	h.writeIntegerFrame(http2.FrameRSTStream, streamID, uint32(code))
+	h.maxResetStreamID = max(h.maxResetStreamID, streamID)
 	if stream := h.streams[streamID]; stream != nil {
 		stream.close()
 	}
