@@ -17,7 +17,8 @@ The event loop's queue now admits everything. `docs/serving.md` has its rules.
 | Fixed priorities among the kinds | Anyone can send the highest kind |
 | Shares by a declared cost | A handshake, a status and a lookup from disk have no common unit but time |
 | A flow for each address | Each phone has one request, so an overload would be served oldest first, and every answer would be late |
-| **Fair shares of measured time, by class and by 32 hashed flows** (chosen) | One client in 32 shares a flow with a flood of its own kind, on that replica |
+| Fair shares of measured time, by class and by 32 hashed flows | One client in 32 [shared a flow](bugs/flood-shared-a-flow-with-another-client.md) with a flood of its own kind |
+| **That, and a client without a queued request takes the shortest flow** (chosen) | It needs a map of the clients with queued requests |
 
 These were rejected by reasoning, and not built.
 

@@ -30,7 +30,6 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 | Area | Lead |
 |---|---|
 | Store | A migration needed 1.75 times the state's size, where the manual says 1.5. The cleaner's estimate of parity is too low for records near 500 KB. The commit holds `writerMutex` while half of its leaves load, and no run had that beside a cleaner in its steady state. With the schema of 39b53940 and under 600 MiB, three workloads read 12 to 16% more than that release |
-| Admission | `TestFloodOfSmallerBuildsSharesTheProcessors` and `TestManyBusyFlowsShareOneRound` went with their mechanisms, and have no replacement |
 | Execution | The fault checker keeps the former pin settings, so it does not run the bundled ones |
 | Full disk | Reads were refused for about 3 s when space returned, and once while it was full. The status says `catching-up` and hides the reason. A full log disk is not trimmed after a later checkpoint |
 | Replication | The loaded partition's simulation starts with `HasNewLog`; without it, seed 28 takes 3.06 s of the allowed 3 |

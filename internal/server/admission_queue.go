@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// newestFirstDelay is the age of a flow's oldest task above which its newest go first, so
+	// Once a flow's oldest task has waited for 1/newestFirstDivisor of the minTimeout of its class, its newest go first, so
 	// that the requests served during a lasting overload still have a low latency.
-	newestFirstDelay = 100 * time.Millisecond
+	newestFirstDivisor = 5
 	// A refusal costs a quarter of a feed, so refusing the excess at once would use up the capacity. A
 	// queued task occupies its connection instead, for as long as keeps each processor to one refusal
 	// in refusalInterval, within these bounds. See journal/overload-control.md.
@@ -37,6 +37,8 @@ const (
 //   - The next task is from the class, and within it from the flow, with the least usedTime.
 //   - A class or flow without a queued task saves no time for later: push raises its usedTime to that of the last one served.
 //   - A stall that delays many tasks at once puts their class or flow behind by no more than its length on all processors.
+//   - The queued tasks of one flowKey are in one flow, which was empty or the shortest when the first arrived. So a flood from
+//     one client fills one flow, and other clients use the others.
 //   - A flow's continuations precede its new requests, so an overload wastes no work that has been done.
 type admissionQueue struct {
 	processorCount      int
@@ -57,51 +59,99 @@ type taskClass struct {
 	flows      [2 * flowCount]taskFlow
 	// Bit n of queuedFlows is set while flows[n] has a task.
 	queuedFlows uint64
+	// assignments has an element for each flowKey with a queued task.
+	assignments map[flowKey]flowAssignment
 	activeCount int
 	// virtualTime is the highest usedTime at which a flow has started a task.
 	usedTime, virtualTime time.Duration
 }
 
-// taskFlow has the tasks of a class for which getFlowIndex is the same.
+// taskFlow has the tasks of one flowKey, or of several if the class has more keys than flows. A flow for each key would
+// hold one request of each phone, and so serve an overload oldest first.
 type taskFlow struct {
 	continuations, arrivals taskList
+	length                  int
 	usedTime                time.Duration
+	// lastArrival is the enqueueTime of the last new request, which may have left the queue.
+	lastArrival time.Time
 }
 
-// flowSeed differs between replicas, so two clients that share a flow on one are unlikely to on the next.
+type flowAssignment struct{ flowIndex, taskCount int32 }
+
+// flowKey is a hash that separates clients, and the sizes of one address's requests, since that may be a load balancer. Modulo the
+// length of taskClass.flows, it is the flow that its tasks prefer, so that a client with one request at a time keeps its usedTime.
+type flowKey uint64
+
 var flowSeed = maphash.MakeSeed()
 
-// getFlowIndex separates clients, and the sizes of one address's requests, since that may be a load balancer. A flow for each
-// address would hold one request of each phone, and so serve an overload oldest first.
-func getFlowIndex(client netip.Addr, bodyBytes int) int {
-	return hashFlowIndex(client, bodyBytes, bits.Len(uint(bodyBytes>>9))/2)
+func getFlowKey(client netip.Addr, bodyBytes int) flowKey {
+	return hashFlowKey(client, bodyBytes, bits.Len(uint(bodyBytes>>9))/2)
 }
 
-// getLargeReadFlowIndex separates the reads of one address by the power of two of their cost, which is 0 for a large body.
-func getLargeReadFlowIndex(client netip.Addr, bodyBytes, cost int) int {
-	return hashFlowIndex(client, bodyBytes, bits.Len(uint(cost)))
+// getLargeReadFlowKey separates the reads of one address by the power of two of their cost, which is 0 for a large body.
+func getLargeReadFlowKey(client netip.Addr, bodyBytes, cost int) flowKey {
+	return hashFlowKey(client, bodyBytes, bits.Len(uint(cost)))
 }
 
-func hashFlowIndex(client netip.Addr, bodyBytes, offset int) int {
-	index := (int(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16())%flowCount) + offset) % flowCount
+func hashFlowKey(client netip.Addr, bodyBytes, sizeClass int) flowKey {
+	key := flowKey(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16())+uint64(sizeClass)) &^ flowCount
 	if bodyBytes > smallBodyBytes { // A flood of large bodies from many addresses then shares no flow with a phone.
-		index += flowCount
+		key |= flowCount
 	}
-	return index
+	return key
+}
+
+// assignFlow counts a queued task of key, and returns the index of its flow.
+func (c *taskClass) assignFlow(key flowKey) int {
+	assigned := c.assignments[key]
+	if assigned.taskCount == 0 {
+		assigned.flowIndex = c.findShortestFlow(int32(key % (2 * flowCount)))
+	}
+	assigned.taskCount++
+	c.assignments[key] = assigned
+	return int(assigned.flowIndex)
+}
+
+// findShortestFlow searches the half of c.flows that has preferredIndex.
+func (c *taskClass) findShortestFlow(preferredIndex int32) int32 {
+	shortestIndex := preferredIndex
+	for offset := int32(1); offset < flowCount && c.flows[shortestIndex].length > 0; offset++ {
+		if index := preferredIndex ^ offset; c.flows[index].length < c.flows[shortestIndex].length {
+			shortestIndex = index
+		}
+	}
+	return shortestIndex
+}
+
+// unassignFlow reverses one call of assignFlow.
+func (c *taskClass) unassignFlow(key flowKey) {
+	if assigned := c.assignments[key]; assigned.taskCount > 1 {
+		assigned.taskCount--
+		c.assignments[key] = assigned
+	} else {
+		delete(c.assignments, key)
+	}
 }
 
 func (q *admissionQueue) addClass() *taskClass {
-	class := &taskClass{maxRunnableCount: maxRunnablePerProcessor * q.processorCount, maxActiveCount: math.MaxInt, minTimeout: minQueueTimeout}
+	class := &taskClass{
+		maxRunnableCount: maxRunnablePerProcessor * q.processorCount, maxActiveCount: math.MaxInt, minTimeout: minQueueTimeout,
+		assignments: map[flowKey]flowAssignment{},
+	}
 	q.classes = append(q.classes, class)
 	return class
 }
 
 func (q *admissionQueue) push(t *task) {
+	t.flowIndex = t.class.assignFlow(t.flowKey)
 	class, flow := t.class, &t.class.flows[t.flowIndex]
 	class.usedTime = max(class.usedTime, q.virtualTime)
 	flow.usedTime = max(flow.usedTime, class.virtualTime)
 	class.queuedFlows |= 1 << t.flowIndex
 	t.getList().pushBack(t)
+	if flow.length++; !t.isContinuation {
+		flow.lastArrival = t.enqueueTime
+	}
 	q.length++
 }
 
@@ -115,7 +165,7 @@ func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int)
 		var leastUsed *taskFlow
 		for remaining := class.queuedFlows; remaining != 0; remaining &= remaining - 1 {
 			flow := &class.flows[bits.TrailingZeros64(remaining)]
-			if flow.arrivals.getMaxAge(now) >= max(arrivalTimeout, class.minTimeout) {
+			if flow.hasOverdueArrival(now, max(arrivalTimeout, class.minTimeout)) {
 				return q.remove(flow.arrivals.oldest), true
 			}
 			if flow.continuations.getMaxAge(now) >= maxQueueTimeout {
@@ -133,7 +183,7 @@ func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int)
 	if nextClass == nil {
 		return nil, false
 	}
-	t = q.remove(nextFlow.getNext(now))
+	t = q.remove(nextFlow.getNext(now, nextClass.minTimeout/newestFirstDivisor))
 	q.virtualTime = max(q.virtualTime, nextClass.usedTime)
 	nextClass.virtualTime = max(nextClass.virtualTime, nextFlow.usedTime)
 	q.activeCount++
@@ -172,15 +222,24 @@ func (q *admissionQueue) addUsedTime(usedTime, virtualTime, duration time.Durati
 
 func (q *admissionQueue) remove(t *task) *task {
 	t.getList().remove(t)
-	if flow := &t.class.flows[t.flowIndex]; flow.arrivals.oldest == nil && flow.continuations.oldest == nil {
+	t.class.unassignFlow(t.flowKey)
+	flow := &t.class.flows[t.flowIndex]
+	if flow.length--; flow.length == 0 {
 		t.class.queuedFlows &^= 1 << t.flowIndex
 	}
 	q.length--
 	return t
 }
 
+// hasOverdueArrival reports whether the oldest new request should be refused. Before maxQueueTimeout, that takes a request
+// that has arrived a whole timeout later. Without one, the backlog is a burst or follows a pause, and it drains.
+func (f *taskFlow) hasOverdueArrival(now time.Time, timeout time.Duration) bool {
+	age := f.arrivals.getMaxAge(now)
+	return age >= timeout && (age >= maxQueueTimeout || f.arrivals.getMaxAge(f.lastArrival) >= timeout)
+}
+
 // getNext requires a task in f.
-func (f *taskFlow) getNext(now time.Time) *task {
+func (f *taskFlow) getNext(now time.Time, newestFirstDelay time.Duration) *task {
 	switch {
 	case f.continuations.oldest != nil:
 		return f.continuations.oldest

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// newestFirstDelay is that of a small read.
+const newestFirstDelay = minQueueTimeout / newestFirstDivisor
+
 // describePops queues reads of the given ages, and pops until the queue returns none or maxCount execute. It
 // returns for each read 'a' if it was admitted, 'r' if it was refused and '-' if it still waits.
 func describePops(maxCount int, ages ...time.Duration) string {
@@ -36,9 +39,9 @@ func TestReadQueueOrder(t *testing.T) {
 	}{
 		{[]time.Duration{3, 2, 1}, 2, "aa-"},
 		{[]time.Duration{newestFirstDelay + 1, 2, 1}, 2, "-aa"},
-		{[]time.Duration{minQueueTimeout, 3, 2, 1}, 2, "raa-"},
+		{[]time.Duration{minQueueTimeout + 1, 3, 2, 1}, 2, "raa-"},
 		{[]time.Duration{3, 2, 1}, 1, "a--"},
-		{[]time.Duration{minQueueTimeout, 1}, 0, "r-"},
+		{[]time.Duration{minQueueTimeout, 0}, 0, "r-"},
 	} {
 		if actual := describePops(test.maxCount, test.ages...); actual != test.expected {
 			t.Errorf("reads of ages %v with room for %d: outcomes are %q, expected %q", test.ages, test.maxCount, actual, test.expected)
@@ -46,9 +49,15 @@ func TestReadQueueOrder(t *testing.T) {
 	}
 }
 
+func TestBurstThatDrainsIsRefusedOnlyAtTheLongestTimeout(t *testing.T) {
+	if outcomes := describePops(4, maxQueueTimeout, maxQueueTimeout-1, maxQueueTimeout-2, maxQueueTimeout-3); outcomes != "raaa" {
+		t.Errorf("the outcomes are %q, expected %q", outcomes, "raaa")
+	}
+}
+
 func TestALongQueueHoldsReadsLonger(t *testing.T) {
 	ages := slices.Repeat([]time.Duration{2 * minQueueTimeout}, 2*int(maxQueueTimeout/refusalInterval))
-	ages[0] = maxQueueTimeout
+	ages[0], ages[len(ages)-1] = maxQueueTimeout, 0
 	if outcomes := describePops(0, ages...); outcomes != "r"+strings.Repeat("-", len(ages)-1) {
 		t.Errorf("%d reads were refused, expected only the one of age %s", strings.Count(outcomes, "r"), maxQueueTimeout)
 	}
@@ -76,7 +85,7 @@ func serveBacklogs(queue *admissionQueue, costs map[*task]time.Duration, duratio
 func TestClassesAndTheirFlowsShareTimeWhateverTheirCosts(t *testing.T) {
 	queue := &admissionQueue{processorCount: 1}
 	reads, lookups := queue.addClass(), queue.addClass()
-	feed, receipt, flood := &task{class: reads}, &task{class: lookups}, &task{class: lookups, flowIndex: 1}
+	feed, receipt, flood := &task{class: reads}, &task{class: lookups}, &task{class: lookups, flowKey: 1}
 	// The time that it has used alone is no debt, and the others have saved none.
 	serveBacklogs(queue, map[*task]time.Duration{flood: 5 * time.Millisecond}, time.Minute)
 	usedTimes := serveBacklogs(queue, map[*task]time.Duration{feed: 100 * time.Microsecond, receipt: 50 * time.Microsecond, flood: 5 * time.Millisecond}, 4*time.Second)
@@ -91,7 +100,7 @@ func TestConcurrentTasksPayForADiskStallOnce(t *testing.T) {
 	const stalledCount, stall, duration = 20, 500 * time.Millisecond, 2500 * time.Millisecond
 	for _, sharesClass := range []bool{false, true} {
 		queue := &admissionQueue{processorCount: 1}
-		stalled, flood := &task{class: queue.addClass()}, &task{class: queue.addClass(), flowIndex: 1}
+		stalled, flood := &task{class: queue.addClass()}, &task{class: queue.addClass(), flowKey: 1}
 		if sharesClass {
 			flood.class = stalled.class
 		}
@@ -139,14 +148,84 @@ func TestClassWithoutAnActiveTaskNeedsNoCapacity(t *testing.T) {
 
 func TestFlowsSeparateAddressesAndSizes(t *testing.T) {
 	client, used := netip.MustParseAddr("2001:db8::1"), map[int]bool{}
-	if getFlowIndex(client, 100) == getFlowIndex(client, smallBodyBytes) || getFlowIndex(client, 100) != getFlowIndex(client.Next(), 200) {
+	if getFlowKey(client, 100) == getFlowKey(client, smallBodyBytes) || getFlowKey(client, 100) != getFlowKey(client.Next(), 200) {
 		t.Error("one /64 has the wrong flows, expected one for each size class")
 	}
-	for address, index := netip.MustParseAddr("10.0.0.0"), 0; index < 10_000; address, index = address.Next(), index+1 {
-		used[getFlowIndex(address, 100)], used[getFlowIndex(address, smallBodyBytes+1)] = true, true
+	queue := &admissionQueue{processorCount: 1}
+	class := queue.addClass()
+	for index, bodyBytes := range []int{100, smallBodyBytes + 1} {
+		for _, address := range listAddresses(10_000) {
+			queued := &task{class: class, flowKey: getFlowKey(address, bodyBytes)}
+			queue.push(queued)
+			used[queued.flowIndex] = true
+		}
+		if expected := (index + 1) * flowCount; len(used) != expected {
+			t.Errorf("10,000 addresses with bodies of up to %d bytes use %d flows, expected %d", bodyBytes, len(used), expected)
+		}
 	}
-	if len(used) != 2*flowCount {
-		t.Errorf("small and large bodies of 10,000 addresses use %d flows, expected %d", len(used), 2*flowCount)
+}
+
+func listAddresses(count int) (addresses []netip.Addr) {
+	for address := netip.MustParseAddr("10.1.0.0"); len(addresses) < count; address = address.Next() {
+		addresses = append(addresses, address)
+	}
+	return addresses
+}
+
+// countTimeouts serves one task in each millisecond for 20 s, while listArrivals supplies the keys of the new ones.
+func countTimeouts(t *testing.T, listArrivals func(millisecond int) []flowKey) map[flowKey]int {
+	queue, timeoutCounts := &admissionQueue{processorCount: 1}, map[flowKey]int{}
+	class := queue.addClass()
+	for millisecond := 0; millisecond < 20_000 || queue.length > 0; millisecond++ {
+		now := time.UnixMilli(int64(millisecond))
+		if millisecond < 20_000 {
+			for _, key := range listArrivals(millisecond) {
+				queue.push(&task{class: class, flowKey: key, enqueueTime: now})
+			}
+		}
+		next, hasTimedOut := queue.pop(now, true, 0)
+		for ; hasTimedOut; next, hasTimedOut = queue.pop(now, true, 0) {
+			timeoutCounts[next.flowKey]++
+		}
+		if next != nil {
+			queue.finish(next, time.Millisecond)
+		}
+	}
+	if len(class.assignments) > 0 {
+		t.Errorf("an empty class has %d assignments, expected none", len(class.assignments))
+	}
+	return timeoutCounts
+}
+
+// The other clients arrive in bursts that exceed the flows, and all prefer the flow of the flood.
+func TestFloodFromOneClientFailsNoRequestOfAnother(t *testing.T) {
+	const floodKey, burstLength = flowKey(7), 4 * flowCount
+	timeoutCounts := countTimeouts(t, func(millisecond int) []flowKey {
+		keys := []flowKey{floodKey, floodKey, floodKey}
+		for index := 1; index <= burstLength && millisecond%500 == 499; index++ {
+			keys = append(keys, floodKey+flowKey(index*2*flowCount))
+		}
+		return keys
+	})
+	if timeoutCounts[floodKey] == 0 || len(timeoutCounts) != 1 {
+		t.Errorf("%d clients have timeouts, with %d of the flood, expected only the flood", len(timeoutCounts), timeoutCounts[floodKey])
+	}
+}
+
+// No request tells a phone from a flood whose addresses each have one request too.
+func TestKnownIssueFloodFromManyAddressesFailsOtherRequestsOfItsKind(t *testing.T) {
+	addresses, phoneKey := listAddresses(60_000), getFlowKey(netip.MustParseAddr("192.0.2.1"), 100)
+	timeoutCounts := countTimeouts(t, func(millisecond int) (keys []flowKey) {
+		if millisecond%100 == 0 {
+			keys = append(keys, phoneKey)
+		}
+		for _, address := range addresses[3*millisecond:][:3] {
+			keys = append(keys, getFlowKey(address, 100))
+		}
+		return keys
+	})
+	if timeoutCounts[phoneKey] == 0 {
+		t.Error("no request of the phone has timed out, so the known issue is gone")
 	}
 }
 

@@ -121,10 +121,13 @@ func TestWriteOutlastsTheQueueTimeoutOfARead(t *testing.T) {
 	s.loop.mutex.Lock()
 	defer s.loop.mutex.Unlock()
 	for path, expected := range map[string]bool{api.QueryPath: true, api.WritePath: false, api.SubmitPath: false, api.ResultsPath: false} {
-		queued, queue := &task{class: &taskClass{minTimeout: s.routes[path].class.minTimeout}}, admissionQueue{processorCount: 1}
-		queue.classes = []*taskClass{queued.class}
+		queue := admissionQueue{processorCount: 1}
+		queued := &task{class: queue.addClass()}
+		queued.class.minTimeout = s.routes[path].class.minTimeout
+		later := &task{class: queued.class, enqueueTime: queued.enqueueTime.Add(4 * minQueueTimeout)}
 		queue.push(queued)
-		if _, hasTimedOut := queue.pop(queued.enqueueTime.Add(4*minQueueTimeout), true, 0); hasTimedOut != expected {
+		queue.push(later)
+		if _, hasTimedOut := queue.pop(later.enqueueTime, true, 0); hasTimedOut != expected {
 			t.Errorf("a request to %s has timed out after %s: %v, expected %v", path, 4*minQueueTimeout, hasTimedOut, expected)
 		}
 	}

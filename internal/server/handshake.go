@@ -15,7 +15,7 @@ type handshakeConnection struct {
 
 // runHandshake must not run on the event loop. It fails if the handshake times out in the admission queue.
 func (s *server) runHandshake(c *connection) error {
-	admitted := &handshakeConnection{Conn: c.socket, task: task{loop: s.loop, connection: c, class: s.handshakeClass, flowIndex: getFlowIndex(c.peer, 0)}}
+	admitted := &handshakeConnection{Conn: c.socket, task: task{loop: s.loop, connection: c, class: s.handshakeClass, flowKey: getFlowKey(c.peer, 0)}}
 	defer admitted.task.Release()
 	c.records.Conn = admitted
 	err := errors.Join(c.socket.SetDeadline(time.Now().Add(readTimeout)), c.tlsConnection.Handshake())

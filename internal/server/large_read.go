@@ -51,7 +51,7 @@ func (s *server) proveLarge(r *request) error {
 	r.response.releaseBody()
 	r.task.Release()
 	deadline := time.Now().Add(maxQueueTimeout)
-	r.task.class, r.task.flowIndex, r.task.isContinuation = s.largeReadClass, getLargeReadFlowIndex(r.client.Address, len(r.body), r.read.cost), false
+	r.task.class, r.task.flowKey, r.task.isContinuation = s.largeReadClass, getLargeReadFlowKey(r.client.Address, len(r.body), r.read.cost), false
 	if err := r.task.Acquire(); err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (s *server) reserveBuild(r *request, step buildStep, deadline time.Time) (e
 		return nil
 	}
 	r.task.Release()
-	waitTask := &task{loop: s.loop, class: step.waitClass, flowIndex: r.task.flowIndex, connection: c}
+	waitTask := &task{loop: s.loop, class: step.waitClass, flowKey: r.task.flowKey, connection: c}
 	if err := waitTask.Acquire(); err != nil {
 		return err
 	}

@@ -98,16 +98,6 @@ func (s *largeReadScenario) runBuild(buildTimes map[*task]time.Duration) *task {
 	return next
 }
 
-// findAddressOfAnotherFlow returns an address that shares no flow with the same requests of address.
-func findAddressOfAnotherFlow(address string) string {
-	first := netip.MustParseAddr(address)
-	other := first.Next()
-	for getFlowIndex(other, 0) == getFlowIndex(first, 0) {
-		other = other.Next()
-	}
-	return other.String()
-}
-
 // countBuildsBefore queues floodReadCount copies of flood and then other, and returns how many start before other.
 func countBuildsBefore(t *testing.T, flood, other largeRead) (buildCount int) {
 	runLargeReadScenario(t, func(s *largeReadScenario) {
@@ -124,7 +114,7 @@ func countBuildsBefore(t *testing.T, flood, other largeRead) (buildCount int) {
 func TestLargeReadTakesTurnsWithAFlood(t *testing.T) {
 	other := largeRead{peer: "192.0.2.1", limit: 3000}
 	for name, flood := range map[string]largeRead{
-		"another address": {peer: findAddressOfAnotherFlow(other.peer), limit: other.limit},
+		"another address": {peer: "192.0.2.2", limit: other.limit},
 		"another cost":    {peer: other.peer, limit: 2 * other.limit},
 		"a large body":    {peer: other.peer, limit: other.limit, bodyBytes: smallBodyBytes + 1},
 	} {
@@ -137,7 +127,7 @@ func TestLargeReadTakesTurnsWithAFlood(t *testing.T) {
 func TestLargeReadsTakeTurnsByTheAddressThatATrustedProxyForwards(t *testing.T) {
 	for peer, expected := range map[string][]int{proxyAddress: {0, 1}, "10.0.0.2": {floodReadCount}} {
 		flood := largeRead{peer: peer, forwarded: "192.0.2.1", limit: 3100}
-		other := largeRead{peer: peer, forwarded: findAddressOfAnotherFlow(flood.forwarded), limit: 3000}
+		other := largeRead{peer: peer, forwarded: "192.0.2.2", limit: 3000}
 		if buildCount := countBuildsBefore(t, flood, other); !slices.Contains(expected, buildCount) {
 			t.Errorf("a read through %s waits for %d builds, expected one of %v", peer, buildCount, expected)
 		}
@@ -178,7 +168,7 @@ func TestOverloadOfLargeReadsFromManyAddressesIsServedNewestFirst(t *testing.T) 
 
 // startReservation returns once r waits for the memory of step, or has it. granted then receives r.
 func (s *largeReadScenario) startReservation(r *request, step buildStep, granted chan<- *request) {
-	time.Sleep(newestFirstDelay)
+	time.Sleep(step.waitClass.minTimeout / newestFirstDivisor / 2)
 	go func() {
 		if s.server.reserveBuild(r, step, time.Now().Add(maxQueueTimeout)) == nil {
 			granted <- r
@@ -216,6 +206,62 @@ func TestLargeReadsWaitForMemoryInTheOrderOfTheAdmissionAndBySize(t *testing.T) 
 				s.t.Fatalf("expected that only read %d has received memory", index)
 			}
 			holder = waiters[index].response.reservation
+		}
+	})
+}
+
+func TestFloodOfSmallerBuildsLeavesALargerOneItsTurn(t *testing.T) {
+	runLargeReadScenario(t, func(s *largeReadScenario) {
+		const maxSmallerCount = 4
+		smallerStep, largerStep, granted := s.server.buildSteps[1], s.server.buildSteps[2], make(chan *request, floodReadCount)
+		var holders []*reservation
+		startSmaller := func() { s.startReservation(s.newRequest(s.t.Context(), "192.0.2.1"), smallerStep, granted) }
+		for range s.server.transfers.capacity / int64(smallerStep.limitBytes) {
+			startSmaller()
+			holders = append(holders, (<-granted).response.reservation)
+		}
+		for range maxSmallerCount + 1 {
+			startSmaller()
+		}
+		larger := s.newRequest(s.t.Context(), "192.0.2.1")
+		s.startReservation(larger, largerStep, granted)
+		for smallerCount := 0; larger.response.reservation == nil; holders = holders[1:] {
+			holders[0].release()
+			for next := s.popTask(); next != nil; next = s.popTask() {
+				next.outcome <- nil
+			}
+			for len(granted) > 0 {
+				if r := <-granted; r != larger {
+					holders = append(holders, r.response.reservation)
+					smallerCount++
+				}
+			}
+			if smallerCount > maxSmallerCount {
+				s.t.Fatalf("%d smaller builds precede the larger one, expected at most %d", smallerCount, maxSmallerCount)
+			}
+		}
+	})
+}
+
+func TestEachOfManyBusyClientsGetsABuildWithinASecond(t *testing.T) {
+	runLargeReadScenario(t, func(s *largeReadScenario) {
+		const clientCount, buildTime = 200, time.Millisecond
+		queue, unserved, start := &s.server.loop.queue, map[flowKey]bool{}, time.Now()
+		for _, address := range slices.Repeat(listAddresses(clientCount), 2) {
+			queued := &task{class: s.server.largeReadClass, flowKey: getLargeReadFlowKey(address, 0, 3000), enqueueTime: start, outcome: make(chan error, 1)}
+			unserved[queued.flowKey] = true
+			queue.push(queued)
+		}
+		for len(unserved) > 0 {
+			if time.Since(start) > time.Second {
+				s.t.Fatalf("%d of %d clients had no build within 1s, expected none", len(unserved), clientCount)
+			}
+			next := s.popTask()
+			delete(unserved, next.flowKey)
+			time.Sleep(buildTime)
+			queue.finish(next, buildTime)
+			next.enqueueTime = time.Now()
+			queue.push(next)
 		}
 	})
 }

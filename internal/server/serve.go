@@ -85,7 +85,7 @@ func (s *server) dispatchRequest(r *request, err error) {
 			r.route = s.routes[string(r.uri.Path())]
 		}
 		r.task = task{
-			loop: s.loop, class: s.getTaskClass(r), flowIndex: getFlowIndex(r.client.Address, r.getMaxBodyBytes()), connection: c, outcome: r.task.outcome,
+			loop: s.loop, class: s.getTaskClass(r), flowKey: getFlowKey(r.client.Address, r.getMaxBodyBytes()), connection: c, outcome: r.task.outcome,
 		}
 		err = r.readBody(s.transfers, &r.task)
 	}
@@ -97,7 +97,7 @@ func (s *server) dispatchRequest(r *request, err error) {
 		return
 	}
 	if r.header.ContentLength() == unknownLength {
-		r.task.flowIndex = getFlowIndex(r.client.Address, len(r.body))
+		r.task.flowKey = getFlowKey(r.client.Address, len(r.body))
 	}
 	r.task.request, r.task.enqueueTime, c.worker = r, time.Now(), nil
 	s.loop.enqueue(&r.task)

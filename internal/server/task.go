@@ -13,9 +13,9 @@ var errQueueTimeout = &api.Refusal{Code: api.Overloaded, Message: "the request t
 // Invariant: its owner computes, or reads the state, only while the task is active. It releases the task before it waits for a
 // client, a root, a block or memory, so that no client decides how long a task is active. Only buildStep.waitClass, which has no other work, differs.
 type task struct {
-	loop      *eventLoop
-	class     *taskClass
-	flowIndex int
+	loop    *eventLoop
+	class   *taskClass
+	flowKey flowKey
 	// connection is nil for a task that serves many clients.
 	connection *connection
 	// request, unless nil, has no goroutine yet, and starts on the worker that admits it. Otherwise the owner waits for outcome.
@@ -26,6 +26,7 @@ type task struct {
 
 	// The admissionQueue uses these. isContinuation means that the task has been active before.
 	isContinuation bool
+	flowIndex      int
 	enqueueTime    time.Time
 	older, newer   *task
 }
