@@ -24,8 +24,8 @@ const (
 	// pollInterval separates the fetches of a replica that hears no leader,
 	// which may be because its configuration is out of date.
 	pollInterval = 2 * time.Second
-	// compactedLimit is the number of consecutive peers without the needed
-	// entries after which a replica needs a state sync.
+	// compactedLimit is the number of consecutive responses without the needed entries after which a replica needs
+	// a state sync. A peer can give several, because the others may be down.
 	compactedLimit = 3
 	// HoldTime is how long a source retains the entries after a peer's fetch or state sync.
 	HoldTime = 10 * time.Second
@@ -107,11 +107,12 @@ type Machine struct {
 	// roundTrip is that of the last page.
 	roundTrip time.Duration
 	// isBehind means that the source of the last page has more entries.
-	isBehind       bool
-	compactedCount int
+	isBehind bool
+	// compactedPeers has the sender of each response that lacked the entries after the position, up to compactedLimit.
+	compactedPeers []uint32
 	// hasReachedSource means that the last entries that arrived ended at their sender's commit index.
 	hasReachedSource bool
-	// firstRejection is when compactedCount left 0.
+	// firstRejection is when compactedPeers got its first element.
 	firstRejection time.Duration
 	// syncSources retain the log after the last state sync, which the other peers may have compacted. It is empty once the log is complete.
 	syncSources []uint32
@@ -146,7 +147,7 @@ func (u *Machine) HasStoppedAppends(now time.Duration) bool {
 
 // NeedsStateSync reports whether no peer is expected to have the next entries.
 func (u *Machine) NeedsStateSync(now time.Duration) bool {
-	return u.compactedCount >= compactedLimit && (len(u.syncSources) == 0 || now >= u.firstRejection+HoldTime)
+	return len(u.compactedPeers) >= compactedLimit && (len(u.syncSources) == 0 || now >= u.firstRejection+HoldTime)
 }
 
 // IsCaughtUp reports whether the log is as current as this replica's disk and links allow.
@@ -210,7 +211,9 @@ func (u *Machine) requestPage(view *View) *Request {
 		return nil
 	}
 	if len(u.sources) == 0 {
-		if u.sources = u.chooseSources(view); u.compactedCount > 0 {
+		if u.sources = u.chooseSources(view); len(u.compactedPeers) > 0 {
+			// A peer whose page was lost gets a second request before one that lacks the entries.
+			slices.SortStableFunc(u.sources, func(a, b uint32) int { return slices.Index(u.compactedPeers, a) - slices.Index(u.compactedPeers, b) })
 			u.sources = slices.Concat(u.syncSources, u.sources)
 		}
 	}
@@ -279,8 +282,11 @@ func (u *Machine) OrderPages(response Page) iter.Seq[Page] {
 // AddPage takes a result of OrderPages, from whose end the caller may have removed entries.
 func (u *Machine) AddPage(view *View, page *Page) {
 	if page.IsCompacted && page.Previous.Index == view.Position.Index {
-		if u.compactedCount++; u.compactedCount == 1 {
+		if len(u.compactedPeers) == 0 {
 			u.firstRejection = view.Now
+		}
+		if len(u.compactedPeers) < compactedLimit {
+			u.compactedPeers = append(u.compactedPeers, page.Peer)
 		}
 		u.syncSources = slices.DeleteFunc(u.syncSources, func(source uint32) bool { return source == page.Peer })
 	}
@@ -300,7 +306,7 @@ func (u *Machine) AddPage(view *View, page *Page) {
 
 // RecordStoredPage reports that the library has received new entries of page.
 func (u *Machine) RecordStoredPage(page *Page) {
-	if u.compactedCount, u.hasReachedSource = 0, page.IsLast(); u.hasReachedSource {
+	if u.compactedPeers, u.hasReachedSource = nil, page.IsLast(); u.hasReachedSource {
 		u.syncSources = nil
 	}
 }
