@@ -49,11 +49,10 @@ func TestNamedPrefetchLoadsWhatLikesReadAndIgnoresInvalidOperations(t *testing.T
 	}
 	without, with := countExecutionReads(0), countExecutionReads(state.SharedAllowance, append(likes, nil, invalid)...)
 	// Each liked post has its own leaf. The counts vary by about 1 between runs.
-	minSavedCount := uint64(len(likes) / 2)
-	if with+minSavedCount > without {
-		t.Errorf("the execution loaded %d leaves after a prefetch and %d without one, expected a difference of at least %d", with, without, minSavedCount)
+	if with+uint64(len(likes)) > without {
+		t.Errorf("the execution loaded %d leaves after a prefetch and %d without one, expected a difference of at least %d", with, without, len(likes))
 	}
-	if limited := countExecutionReads(1, likes...); limited+minSavedCount <= without {
+	if limited := countExecutionReads(1, likes...); limited+uint64(len(likes)/2) <= without {
 		t.Errorf("the execution loaded %d leaves after a prefetch with an allowance of 1, expected about %d", limited, without)
 	}
 }

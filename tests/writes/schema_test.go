@@ -55,17 +55,17 @@ func TestIndexIsBackfilledUnderWritesAndAcrossACrash(t *testing.T) {
 			t.Error(err)
 		}
 	}
-	// Concurrent batches would all have to execute within one call's timeout, which a busy machine can exceed.
+	var writers sync.WaitGroup
 	for range initialCount / batchSize {
-		writePosts(f.client.NewSession(), batchSize)
+		writers.Go(func() { writePosts(f.client.NewSession(), batchSize) })
 	}
+	writers.Wait()
 
 	// This client has the old schema when the new one arrives.
 	oldClient, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{})
 	oldSession := oldClient.NewSession()
 	writePosts(oldSession, 1)
 	ctx, stopWriter := context.WithCancel(t.Context())
-	var writers sync.WaitGroup
 	writers.Go(func() {
 		for ctx.Err() == nil {
 			writePosts(oldSession, 10)
