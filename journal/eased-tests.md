@@ -39,4 +39,32 @@ A model that wrote none of them read each changed, ported or deleted test of `te
 ## Known issues that had new seeds
 
 Five tests of known issues had changed to other seeds when theirs began to pass. Every seed that a release or 8fc98aa had in them now runs with its original limit, and [asserts the promise](failover-writes.md).
-Only seed 47 of the loaded partition remains a known issue.
+Only one seed of the loaded partition remains a known issue.
+
+## The loaded partition
+
+Its test named eight seeds that had once missed a limit. Each change of a message gives a seed another schedule, so the list kept changing, and in the end the product had a flag, `HasNewLog`, that only preserved those schedules.
+The flag is deleted. The test runs the seeds 1 to 30 and allows one miss, within the documented times. The known issue's test requires that miss of seed 28, so together they hold the other 29 to the limits.
+
+| Build, without the flag | Misses in the seeds 1 to 30 | Among the former 6, 7, 12, 16, 20 and 28 | Longest gap and time to a read |
+|---|--:|--:|---|
+| Unaltered | 1, and none in 31 to 60 | 1 | 2.98 and 3.25 s |
+| Without the fixes of [the new leader's link](bugs/new-leader-filled-its-link.md) | 6 | 0 | 3.55 and 4.08 s |
+| Without those of [the three writes](failover-writes.md) | 0 | 0 | 2.43 and 2.72 s |
+
+So the named seeds would not have noticed the bug for which they were chosen. The third build's fixes never helped this scenario; `TestFailoverOnSlowDisksKeepsTheLimit` and `TestReplacingTheLeaderOnSlowDisksKeepsTheLimit` fail without them.
+The test takes 6 minutes of CPU time on four cores, where it took under 2 on one.
+
+## The former tests against the product after 39b53940
+
+| Test | Result of the former test | Now |
+|---|---|---|
+| `TestIndexIsBackfilledUnderWritesAndAcrossACrash`: 20 concurrent batches within 10 s | They take 1.2 to 1.4 s on two cores. It passed 20 of 20 runs at the lowest priority and a load average of 187 on 32 vCPUs | Restored |
+| `TestNamedPrefetchLoadsWhatLikesReadAndIgnoresInvalidOperations`: a saving of 10 loads | The prefetch saves 21 in each of 120 runs | Restored. The later check of the allowance is the stricter one, and stays |
+| `TestCheapCheckpointsKeepTheReplayShort`: 2 s | It states the constant `replayTimeFactor`, which [rose from 4 to 6](disk-write-cpu.md) | Stays. The bounds of 1 and 8 s are unchanged |
+| `TestSlowMinorityDelaysNoOtherReplica` without a hedge at 1,100 ms | Fails with 12, 60 and 200 replicas: 3 of 7, 16 of 31 and 7 of 101 writes arrive in time | Stays, for the reason in the first table |
+| `TestCleaningBoundsTheDisk` with the former cache, which is 2 MiB for today's eight times larger state | Fails. The disk peaks at 57.0 MB of the allowed 48, and stays bounded. With 4, 8 and 16 MiB it peaks at 47.6, 46.8 and 47.2 MB | Stays. That cache is under a third of the 7 MB that are then resident, which [storage.md](../docs/storage.md#sizing) excludes |
+| The first block of a backlog: 32 KiB | It states a quarter of `minUplinkBytes`, which belongs to a window that replaced the former one | Stays |
+| A corrupt log is gone at the rejoin | The old log is [kept until its replacement serves](directory-replacement.md), which saved acknowledged writes | Stays |
+| A sole voter's backup after a future time, without repeating the set-up | The first attempt sufficed in 20 of 20 runs | Stays. A stop between a commit and its certificate needs `--allow-loss`, as docs/promises.md says, and the test cannot choose that instant |
+| `faultcheck --kinds overload` with one overload | Not run, for lack of idle cores. Its rule [fails one fault in 17 without any overload](fault-check.md#the-overload-test-measured-the-machine) | Stays |

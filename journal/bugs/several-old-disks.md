@@ -35,7 +35,7 @@ stopped one, which `TestNoSupportForALogBehindTheAnswers` showed. The count of c
 longest log answers but cannot store a term. An answer has three more fields. A failover and the restart of a minority are unchanged.
 
 The wait changes the random draws of every simulation. The two tests of the loaded partition name seeds, and the [known miss](../failover-writes.md#still-open) moved from seed 47 to seed 28 (3.06 s without a certificate).
-They now start with `CoreConfig.HasNewLog`, which gives each seed its former partition.
+A flag that skipped the wait first kept those seeds, until [a range of seeds replaced them](../eased-tests.md#the-loaded-partition).
 
 **Still open.** The write is lost if every voter that has it stays unreachable for those 5 s (`TestKnownIssueOldDisksLoseTheBlocksOfAnUnreachableVoter`), or exceeds the 30 s.
 [Old disks beside a running leader](old-disks-gave-up-their-ids.md) halted the cluster for another reason.

@@ -38,9 +38,6 @@ type CoreConfig struct {
 	// LostVoters holds the replicas whose logs an operator has declared lost. Each counts as if it had answered so,
 	// until it sends a message. A quorum still needs a majority.
 	LostVoters []uint32
-	// HasNewLog makes this replica's answers count as confirmed, because its log cannot be an old copy. Only tests
-	// set it: a copy of a directory from before the first start looks the same.
-	HasNewLog bool
 	// BuildPayload returns the next block's payload, or nil if nothing is
 	// waiting. The payload should exceed targetBytes by at most one
 	// item. If targetBytes is 0, it has only small items that must not wait.

@@ -110,7 +110,7 @@ func (c *Core) answerQuery(m *message) {
 		if answer.entry.Precedes(c.recovery.check.floor) {
 			answer.entry = c.recovery.check.floor
 		}
-		answer.isUnconfirmed = !c.recovery.isConfirmed && !c.config.HasNewLog
+		answer.isUnconfirmed = !c.recovery.isConfirmed
 		answer.changeCount = c.position.Membership.ChangeCount
 		// No other replica could win an election with its log.
 		if c.position.Membership.GetMember(c.config.Self).Role == RoleVoter {

@@ -38,10 +38,8 @@ type options struct {
 	latency time.Duration
 	// bandwidth, if not 0, limits each machine's bulk packets, in bytes per second.
 	bandwidth int
-	// hasNewLogs sets CoreConfig.HasNewLog, in a cluster whose replicas never restart.
-	hasNewLogs bool
-	keys       *keyring
-	bug        seededBug
+	keys      *keyring
+	bug       seededBug
 	// trace, if not nil, receives the faults and the replicas' logs.
 	trace io.Writer
 }

@@ -95,7 +95,6 @@ func (c *cluster) startProcess(m *machine) {
 		},
 		AlterTimestamp: func(timestamp, _ int64) int64 { return timestamp + m.stampOffset.Microseconds() },
 		LostVoters:     m.lostVoters,
-		HasNewLog:      c.hasNewLogs,
 	}, p.log, p.readClocks())
 	if err != nil {
 		c.check(err)
