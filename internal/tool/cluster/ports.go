@@ -20,15 +20,27 @@ const (
 
 // findFreePorts reserves count consecutive loopback ports, and returns the first.
 func findFreePorts(count int) (int, error) {
-	const attemptCount = 100
-	for attempt := 0; attempt < attemptCount && count < maxFreePort-minFreePort; attempt++ {
+	first, isFound := searchPorts(count, minFreePort, maxFreePort, func(first int) bool {
 		// Probing comes first, so that a failed attempt reserves nothing.
-		first := minFreePort + rand.IntN(maxFreePort-minFreePort-count)
-		if visitPorts(first, count, probePort) == nil && visitPorts(first, count, reservePort) == nil {
-			return first, nil
+		return visitPorts(first, count, probePort) == nil && visitPorts(first, count, reservePort) == nil
+	})
+	if !isFound {
+		return 0, fmt.Errorf("found no %d consecutive free ports from %d to %d; choose a base port", count, minFreePort, maxFreePort)
+	}
+	return first, nil
+}
+
+// searchPorts calls reserveFrom with the first port of each range of count ports, from a random one on, until it succeeds.
+// So a range often adjoins a used one, which leaves fewer gaps that are too small.
+func searchPorts(count, minPort, maxPort int, reserveFrom func(first int) bool) (first int, isFound bool) {
+	rangeCount := maxPort - minPort + 2 - count
+	start := rand.IntN(max(rangeCount, 1))
+	for offset := range rangeCount {
+		if first := minPort + (start+offset)%rangeCount; reserveFrom(first) {
+			return first, true
 		}
 	}
-	return 0, fmt.Errorf("found no %d consecutive free ports from %d to %d; choose a base port", count, minFreePort, maxFreePort)
+	return 0, false
 }
 
 func visitPorts(first, count int, visit func(port int) error) (err error) {

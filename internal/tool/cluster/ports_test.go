@@ -24,3 +24,18 @@ func TestReservedPortAcceptsAListenerButNoSecondReservation(t *testing.T) {
 		listener.Close()
 	}
 }
+
+func TestEveryFreeRangeOfPortsIsFound(t *testing.T) {
+	const minPort, maxPort, count = 10, 999, 12
+	for gap := minPort; gap+count-1 <= maxPort; gap++ {
+		reserveGap := func(first int) bool { return first == gap }
+		if first, isFound := searchPorts(count, minPort, maxPort, reserveGap); !isFound || first != gap {
+			t.Fatalf("the search returned port %d and %t, expected %d", first, isFound, gap)
+		}
+	}
+	for _, count := range []int{count, maxPort - minPort + 2} {
+		if first, isFound := searchPorts(count, minPort, maxPort, func(first int) bool { return first+count-1 > maxPort }); isFound {
+			t.Errorf("the search returned %d ports from %d, expected none above %d", count, first, maxPort)
+		}
+	}
+}
