@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -182,6 +183,8 @@ func TestBackupIsRefusedBesideTheLogOfASurvivorWithoutAStateOrCertificates(t *te
 		paths := checkpoint.GetPaths(f.Replicas[0].Directory)
 		requireNoError(t, os.Remove(paths.Certificates))
 		requireNoError(t, os.RemoveAll(paths.State))
+		// Replica 1 accepts no block that is ahead of its clock. Otherwise it may fetch the writes first, and refuse for its own log.
+		requireNoError(t, f.Replicas[1].SetFaults(config.Faults{ClockOffset: -time.Hour}))
 		requireNoError(t, f.Replicas[0].Start())
 		f.waitForStatus(0, "waits for a state", func(status api.Status) bool { return status.State == api.Syncing })
 	})
