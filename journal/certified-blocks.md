@@ -14,7 +14,7 @@ A voter now skips the signature checks of a block at or below its highest certif
 4. Clients, receipts, retained heights, the change stream and backups use only certified roots, as before. Every block is still committed and has its header, so none of them has a new gap.
 5. Writes that change accounts, the schema or the members act before a certificate, so they are always checked.
 
-Only a faulty leader proposes an invalid signature. The quorum ignores that write and the lagging voter applies it, so the voter fails at step 2. It then restarts from its checkpoint, and makes all checks
+Only a faulty voter gets an invalid signature into the log, since [a non-voter no longer can](bugs/non-voter-forged-a-proposed-write.md). The quorum ignores that write and the lagging voter applies it, so the voter fails at step 2. It then restarts from its checkpoint, and makes all checks
 until its process ends. A second divergence stops it. **So a faulty leader can make each lagging voter restart once.**
 
 Only a certificate that has arrived since the start counts, because some peer then has probably executed that block. With those on disk, one forged write would make all voters replay twice after a common crash.

@@ -228,7 +228,9 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 	switch reader.ReadCount("message kind", kindAcknowledgment) {
 	case kindMarker:
 		payload := binary.BigEndian.AppendUint64([]byte{kindAcknowledgment}, reader.ReadUint64())
-		r.network.Send(relay.Message{To: message.From, Channel: relay.ChannelWrites, Payload: payload})
+		r.acceptForwarded(message, nil, func() {
+			r.network.Send(relay.Message{To: message.From, Channel: relay.ChannelWrites, Payload: payload})
+		})
 	case kindAcknowledgment:
 		if marker := int64(reader.ReadUint64()); !message.IsFromNonVoter {
 			r.acknowledgeForwarded(marker)
@@ -243,12 +245,29 @@ func (r *Replica) receiveForwarded(message relay.Message) {
 		origin.Replica = message.From
 		if reader.Err() == nil && r.isLeader(r.leadership.Load().Status) {
 			r.nonceRoots.add(content.NonceRoots)
-			r.sendRefusals(r.queue.Add(time.Now(), origin, r.allowances.assignToWrites(content.Writes), keyIndexes))
+			r.acceptForwarded(message, content.Writes, func() {
+				r.sendRefusals(r.queue.Add(time.Now(), origin, r.allowances.assignToWrites(content.Writes), keyIndexes))
+			})
 		}
 	}
 	if err := reader.Finish(); err != nil {
 		r.logger.Warn("ignored a malformed message about forwarded writes", "peer", message.From, "error", err)
 	}
+}
+
+// acceptForwarded calls accept for message, which has writes. It does so at once for a voter, which has checked their signatures.
+func (r *Replica) acceptForwarded(message relay.Message, writes [][]byte, accept func()) {
+	if !message.IsFromNonVoter {
+		accept()
+		return
+	}
+	r.intake.nonVoters.add(nonVoterMessage{writes: writes, byteCount: int64(len(message.Payload)), finish: func(isValid bool) {
+		if isValid {
+			accept()
+		} else {
+			r.logger.Warn("ignored forwarded writes with an invalid signature", "peer", message.From)
+		}
+	}})
 }
 
 // sendRefusals sends one message to each replica that has forwarded a refused write.

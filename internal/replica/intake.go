@@ -45,6 +45,7 @@ type intake struct {
 	clusterID  certificate.ClusterID
 	verifier   *write.Verifier
 	signatures *signatureQueue
+	nonVoters  *nonVoterQueue
 	// unauthorized limits the writes that will probably be rejected for their key.
 	unauthorized *rate.Limiter
 
@@ -56,7 +57,7 @@ type intake struct {
 func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
 	verifier := write.NewVerifier(clusterID[:], keyCacheBytes)
 	return &intake{
-		clusterID: clusterID, verifier: verifier, signatures: newSignatureQueue(verifier.VerifySignatures),
+		clusterID: clusterID, verifier: verifier, signatures: newSignatureQueue(verifier.VerifySignatures), nonVoters: newNonVoterQueue(verifier, minQueueBytes),
 		verified: make(map[signaturePrefix][]byte), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
@@ -219,21 +220,24 @@ func classifyKey(anySchema *schema.Schema, body []byte, key *write.PublicKey) ke
 	return unauthorizedKey
 }
 
-// verifyBlock is state.VerifyWrites, except that it skips the signature check of a write that is held.
+// verifyBlock is state.VerifyWrites, except that it skips the signature check of a write that is held, or that nonVoterQueue has checked.
 func (i *intake) verifyBlock(encoded [][]byte) []*write.Signed {
 	writes, isHeld := make([]*write.Signed, len(encoded)), make([]bool, len(encoded))
 	unknown := make([][]byte, 0, len(encoded))
 	i.mutex.Lock()
 	for index, data := range encoded {
-		if isHeld[index] = i.isHeldLocked(data); !isHeld[index] {
+		isHeld[index] = i.isHeldLocked(data)
+	}
+	i.mutex.Unlock()
+	for index, data := range encoded {
+		if isHeld[index] = isHeld[index] || i.nonVoters.isVerified(data); !isHeld[index] {
 			unknown = append(unknown, data)
 		}
 	}
-	i.mutex.Unlock()
 	verified := state.VerifyWrites(unknown, i.verifier)
 	for index, data := range encoded {
 		if isHeld[index] {
-			writes[index], _ = write.Parse(data) // hold has validated these bytes.
+			writes[index], _ = write.Parse(data) // These bytes have been validated.
 		} else {
 			writes[index], verified = verified[0], verified[1:]
 		}

@@ -223,6 +223,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	defer cancel()
 	background.Go(func() { r.faults.run(ctx) })
 	background.Go(func() { r.intake.run(ctx) })
+	background.Go(func() { r.intake.nonVoters.run(ctx) })
 	r.network.Start()
 	defer r.network.Close()
 	background.Go(func() { r.exchangeReports(ctx) })

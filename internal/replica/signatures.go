@@ -12,7 +12,7 @@ import (
 
 // A replica skips most signature checks of a block whose header it will not sign: a non-voter of every block, and a voter of
 // those up to its highest certificate. It serves only roots that the voters have certified, and they made the checks. Only a faulty
-// replica puts an invalid signature into the log. The root then differs from the certified one, and the replica replays its log with all checks.
+// voter puts an invalid signature into the log. The root then differs from the certified one, and the replica replays its log with all checks.
 //
 // Invariant: a voter signs a header only after it has matched a certificate at or above each block whose checks it has skipped.
 // It saves a checkpoint only after that match, or after making those checks, so a forged write never reaches a voter's checkpoint.

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/relay"
+	"github.com/proofjoin/proofjoin/internal/state"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
@@ -78,6 +81,39 @@ func TestNonVotingReplicaRecoversFromAForgedWrite(t *testing.T) {
 	f.requireAcknowledged(promoted, nonVoting)
 	if voterCount, nonVotingCount := f.countSignatureReplays(promoted), f.countSignatureReplays(nonVoting); voterCount != 0 || nonVotingCount != 1 {
 		t.Errorf("the promoted and the non-voting replica replayed %d and %d times, expected 0 and 1", voterCount, nonVotingCount)
+	}
+}
+
+func TestLeaderProposesNoForgedWriteOfANonVoter(t *testing.T) {
+	t.Parallel()
+	const honest, dishonest = 1, 2
+	f := newFixture(t, clustertest.Start(t, cluster.InitOptions{Replicas: 1, NonVoting: 2}), proofjoin.Options{})
+	f.mustWriteProfiles(3)
+	f.Replicas[dishonest].Kill()
+	network, clusterID := f.startMockMember(dishonest, func(relay.Message) {}), f.loadManifest().ClusterID
+	signWrite := func(operation write.Operation) *write.Signed {
+		unsigned := &write.Write{Account: f.key.Account, Expiry: time.Now().Add(proofjoin.DefaultWriteLifetime).UnixMicro(), Operations: []write.Operation{operation}}
+		signed, err := write.Sign(unsigned, clusterID[:], f.key.PrivateKey)
+		requireNoError(t, err)
+		return signed
+	}
+	forged, valid := signWrite(f.encodeProfileOperation(write.Import, "forged")), signWrite(f.encodeProfileOperation(write.Check, "absent"))
+	forged.GetSignature()[0] ^= 1
+	// The valid write shows that the leader has handled the earlier request.
+	clustertest.WaitUntil(t, "the valid write has a result", func() error {
+		for _, signed := range []*write.Signed{forged, valid} {
+			const emptyRequestHeaderBytes = 1 + 8 + 5
+			payload := (&state.Block{Writes: [][]byte{signed.Bytes}}).Append(make([]byte, emptyRequestHeaderBytes))
+			network.Send(relay.Message{To: 0, Channel: relay.ChannelWrites, Payload: payload})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := f.session.Resolve(ctx, proofjoin.WriteID(valid.GetResultKey()))
+		return err
+	})
+	f.requireAcknowledged(honest)
+	if count := f.countSignatureReplays(honest); count != 0 {
+		t.Errorf("the other non-voter replayed %d times, expected 0", count)
 	}
 }
 
