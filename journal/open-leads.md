@@ -33,5 +33,5 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 | Execution | The fault checker keeps the former pin settings, so it does not run the bundled ones |
 | Full disk | Reads were refused for about 3 s when space returned, and once while it was full. The status says `catching-up` and hides the reason. A full log disk is not trimmed after a later checkpoint |
 | Replication | |
-| Flow control | 31 one-core voters in a write overload had a write p99 of 5 to 10 s, even without reads. The model's costs of a request and of a hedge come from one profile, and with them `TestCrashAtHalfTheCapacityFailsNoCall` is weaker than it was; its former cost of a request is now a known issue. After an expired write, each block scans the queue, for 8 ms at 200,000 writes. No test has an uncertified checkpoint whose certificate lies beyond the log, beside `--lost-voters` |
+| Flow control | 31 one-core voters in a write overload had a write p99 of 5 to 10 s, even without reads. The model's cost of a hedge comes from one profile. No test has an uncertified checkpoint whose certificate lies beyond the log, beside `--lost-voters` |
 | Clients | After 7.5 s, a large write can be uploaded again about every 400 ms. A cursor of a page with an offset may be refused without the offset, if the two use different indexes. A change query with `AfterHeight` fails for a collection that has since been dropped. `Outbox.Delete` fails while saves fail. The caller cannot recover a signer's panic |

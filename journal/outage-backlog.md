@@ -66,6 +66,8 @@ The rest of a request is 9.0%: HTTP, the headers, the keys, forwarding, the queu
 The check causes them: with 0.3 and 0.08, a `maxDrainTime` of 8 s fails none, and the failures near the capacity still end at 10 s, with one seed. I left it at 6 s, because a real cluster might then keep the backlog of 7 s
 at 95%, and those runs were not repeated.
 
+That made the test weaker. [The check has since been fixed](bugs/drain-check-refused-a-steady-backlog.md), and the test has 0.3 and 0.09.
+
 ## Three times the capacity
 
 With a `write_cost` of 2 ms, which allows under 500 writes/s, four voters that got 1,500 executed 449, 465, 478 and 470 at intervals of 20, 100, 300 and 500 ms.

@@ -64,3 +64,30 @@ Each voter had one vCPU, which it shared with a flood of 500 connections, and `l
 
 **If the writes are overloaded too, they keep a third but not half.** Option A adds 10 to 14%, and 2 to 13% without reads, which is within the spread of the runs. It would halve the margin to the 3 s, so it stays out.
 The same voters took 1,500 writes/s beside more feeds when no more were offered, so the excess writes themselves cost a fifth. The write p99 was then 5 to 10 s, with or without reads. I did not trace either; 6 s of warm-up include the SDK's 3 s of retries.
+
+## The gap of a quorum that needs a lagging voter: open
+
+A voter signs a height only after it has executed it. One with less capacity than the load falls behind, unless the leader refuses the excess. In the fleet's partition it executed 3,200 of 6,000 writes/s.
+Waiting for it would have refused 2,800 writes/s, and 0.1% of that run's calls are 7 s of those. So no rule meets both limits beside such a machine. One that has the capacity for the writes sheds its reads from 0.5 s of lag, and keeps up.
+
+I tried the rules that bound the lag of every voter, in `fleetModel`. A cell has the write rate and the oldest root of any voter, which bounds the gap:
+
+| Rule | Equal voters | 12 are 1.3 to 3 times slower | One is 5 times slower |
+|---|--:|--:|--:|
+| **Unchanged** | 0.94; 2.7 s | 0.84; 51 s | 0.93; 85 s |
+| Ignore no quarter | 0.93; 2.7 s | 0.49; 6.8 s | 0.92; 85 s |
+| Ignore no voter, however slow | 0.93; 2.7 s | 0.48; 6.5 s | 0.27; 11 s |
+
+They cost 40 to 70% of the capacity, let one machine set the rate, and still miss the 3 s. The model has no state sync, which bounds a real voter's lag.
+
+## A sudden slowdown: open
+
+The blocks of a full window are committed when the voters slow down, so only a smaller window helps:
+
+| `windowTime` | Certificate time after a slowdown by 3; 5; 8 | Share in an overload | Scenarios of `TestWindowScenarios` that fail |
+|---|--:|--:|--:|
+| **700 ms** | 2.3; 3.8; 6.1 s | 0.85 | 0 |
+| 450 ms | 1.6; 2.6; 4.2 s | 0.80 | 7, among them 1,000 voters and slow links below the capacity |
+| 250 ms | 1.0; 1.7; 2.7 s | 0.71 | 11 |
+
+Each size has a factor that breaks the 3 s, and a smaller one refuses writes with no fault.

@@ -58,7 +58,7 @@ func (b *blockBuilder) HasBacklog() bool { return b.hasBacklog || b.replica.queu
 func (b *blockBuilder) buildPayload(targetBytes int) []byte {
 	r, now := b.replica, time.Now()
 	limit := flow.BlockLimit{Bytes: min(targetBytes, int(r.settings.Memory/blockMemoryDivisor)), Work: r.flowWindow.GetBlockLimit(now), SegmentBytes: targetBytes}
-	limit.Interval = r.flowWindow.GetBlockInterval()
+	limit.Interval, limit.Forecast = r.flowWindow.GetBlockInterval(), r.flowWindow.GetForecast()
 	batch, refusals := r.queue.TakeBlock(now, limit, maxBlockWriteBytes)
 	r.sendRefusals(refusals)
 	b.hasBacklog = reachesLimit(batch, limit)

@@ -36,7 +36,7 @@ One real voter with a capacity of about 3,000 writes/s got 6,000, once for each 
 
 **Cost.** A refuses a backlog that might have drained: at 87% with a timeout of 5 s, the model fails 2,832 calls, not 2,401. After a drop, each block scans the queue until that is empty or overloaded.
 
-**What remains.** The window and the queue delay an admitted write by about 1 s, so a call with no more than that rarely succeeds in an overload. C ignores accounts with a backlog.
+**What remains.** The window and the queue delay an admitted write by about 1 s, so a call with no more than that rarely succeeds in an overload. C ignores accounts with a backlog. [A later fix](short-timeouts-failed-in-an-overload.md) addresses both, and the scan.
 
 **Tests.** `TestExpiryAfterTheCheckEndsTheExtendedWait` for A, `TestExtendedWaitShrinksWithTheBacklog` for B, and `TestShortTimeoutsDoNotChangeWhenAnOverloadIsRefused` and `TestExpiredWritesOfBurstsCauseNoRefusal` for C.
 `TestOverloadIsRefusedWhateverTimeTheCallsHaveLeft` runs the first table.

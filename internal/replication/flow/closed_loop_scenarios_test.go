@@ -19,7 +19,7 @@ func TestOverloadKeepsTheCapacityAtEachBlockInterval(t *testing.T) {
 
 // With these waits, one voter alone has a share of 0.65.
 func TestWaitsOfABareQuorumDoNotShrinkItsBlocks(t *testing.T) {
-	for voterCount, minShare := range map[int]float64{7: 0.35, 11: 0.3, 31: 0.18} {
+	for voterCount, minShare := range map[int]float64{7: 0.45, 11: 0.38, 31: 0.28} {
 		for seed := range uint64(loopSeedCount) {
 			model := closedLoop{voterCount: voterCount, quorum: voterCount, load: 1.5, meanWait: 50 * ms, end: time.Minute}
 			if result := model.run(seed); result.share < minShare || result.maxLatency > 1200*ms {
@@ -38,6 +38,18 @@ func TestSlowVoterOfABareQuorumSizesTheWindow(t *testing.T) {
 	}
 }
 
+// Its capacity falls to a sixth of the load, or to a third of what it was in an overload.
+func TestSuddenSlowdownOfOneNeededVoterKeepsTheCertificateLimit(t *testing.T) {
+	for load, slowdown := range map[float64]float64{0.1: 60, 0.5: 12, 1.5: 3} {
+		for seed := range uint64(loopSeedCount) {
+			model := closedLoop{voterCount: 31, quorum: 31, slowdown: slowdown, slowdownStart: 12 * time.Second, load: load, end: 25 * time.Second}
+			if result := model.run(seed); result.maxLatency > 3*time.Second {
+				t.Errorf("load %v, seed %d: the result is %+v, expected a latency of at most 3s", load, seed, result)
+			}
+		}
+	}
+}
+
 // newCrash returns a model whose capacity is a share of about 0.92.
 func newCrash(load float64, outage time.Duration, coldSlowdown float64) closedLoop {
 	return closedLoop{load: load, meanWait: 5 * ms, outage: outage, coldTime: 8 * time.Second, coldSlowdown: coldSlowdown, end: 80 * time.Second}
@@ -45,7 +57,6 @@ func newCrash(load float64, outage time.Duration, coldSlowdown float64) closedLo
 
 func TestCrashAtHalfTheCapacityFailsNoCall(t *testing.T) {
 	for _, model := range []closedLoop{newCrash(0.5, 4*time.Second, 2), newCrash(0.5, 7*time.Second, 2), newCrash(0.5, 8*time.Second, 1.5)} {
-		model.signatureShare = largeAppSignatureShare
 		for seed := range uint64(loopSeedCount) {
 			if result := model.run(seed); result.failedCount > 0 {
 				t.Errorf("%+v, seed %d: the result is %+v, expected no failure", model, seed, result)

@@ -24,9 +24,8 @@ const (
 	lastingOverloadTime = 3 * time.Second
 	// loopSignatureShare is the part of a write's time that its signature check takes. A retry repeats it. A hedge
 	// takes only loopHedgeShare, because the intake still holds the write.
-	loopSignatureShare = 0.3
-	// A profile of large-app.json gave 0.09 for a hedge and 0.19 for a first request, to which this adds a margin; see journal/outage-backlog.md.
-	loopHedgeShare, largeAppSignatureShare = 0.09, 0.25
+	// A profile of large-app.json gave 0.19 and 0.09, so these stand for cheaper writes; see journal/outage-backlog.md.
+	loopSignatureShare, loopHedgeShare = 0.3, 0.09
 )
 
 // closedLoop is a model with what clusterModel omits: the Queue and a Gate, clients that retry as docs/spec/transport.md
@@ -35,9 +34,10 @@ type closedLoop struct {
 	interval time.Duration
 	// load is relative to the capacity.
 	load float64
-	// voterCount voters are live. slowdown, unless 0, is a factor on the times of the last one.
+	// voterCount voters are live. slowdown, unless 0, is a factor on the times of the last one from slowdownStart on.
 	voterCount, quorum int
 	slowdown           float64
+	slowdownStart      time.Duration
 	// meanWait is that of an exponential wait of each block in each of a voter's stages, whatever its size.
 	meanWait time.Duration
 	// All voters are down from changeTime on for outage. Their execution then takes coldSlowdown times as long, which falls to 1 within coldTime.
@@ -46,8 +46,6 @@ type closedLoop struct {
 	// laterLoad, unless 0, replaces load from laterLoadDelay after the end of the outage.
 	laterLoad      float64
 	laterLoadDelay time.Duration
-	// signatureShare, unless 0, replaces loopSignatureShare.
-	signatureShare float64
 	// timeout is that of a call, or 0 for callTimeout.
 	timeout time.Duration
 	// slotCount, unless 0, limits the calls in flight. The others wait in order, while their timeouts run.
@@ -106,7 +104,7 @@ type loopRun struct {
 
 func (m closedLoop) run(seed uint64) loopResult {
 	m.voterCount, m.quorum, m.interval = cmp.Or(m.voterCount, 1), cmp.Or(m.quorum, 1), cmp.Or(m.interval, testInterval)
-	m.timeout, m.signatureShare = cmp.Or(m.timeout, callTimeout), cmp.Or(m.signatureShare, loopSignatureShare)
+	m.timeout = cmp.Or(m.timeout, callTimeout)
 	r := &loopRun{closedLoop: m, random: rand.New(rand.NewPCG(seed, 1)), bySigner: map[string]*loopCall{}, lastRefusal: -time.Hour}
 	for r.now = tickInterval; r.now < m.end; r.now += tickInterval {
 		if m.outage > 0 && changeTime <= r.now && r.now < changeTime+m.outage {
@@ -165,7 +163,7 @@ func (r *loopRun) startAttempt(call *loopCall) {
 	case !r.gate.MayAdmit(now, writes) || !r.gate.Admit(now, writes):
 		r.scheduleRetry(call)
 	default:
-		share := r.signatureShare
+		share := loopSignatureShare
 		if call.requestEnd > r.now {
 			share = loopHedgeShare
 		}
@@ -226,7 +224,7 @@ func (r *loopRun) tickLeader() {
 	if r.now < r.nextBlock && (!r.hasBacklog || limit == 0) {
 		return
 	}
-	batch, refusals := r.queue.TakeBlock(now, BlockLimit{Bytes: math.MaxInt, Work: limit, Interval: r.interval}, math.MaxInt)
+	batch, refusals := r.queue.TakeBlock(now, BlockLimit{Bytes: math.MaxInt, Work: limit, Interval: r.interval, Forecast: r.window.GetForecast()}, math.MaxInt)
 	r.applyRefusals(refusals)
 	r.nextBlock, r.hasBacklog = r.now+r.interval, work.Sum(batch.Allowances) >= limit
 	r.proposeBlock(batch)
@@ -235,7 +233,7 @@ func (r *loopRun) tickLeader() {
 func (r *loopRun) proposeBlock(batch Batch) {
 	block := loopBlock{modelEvent: modelEvent{proposed: r.now, allowance: work.Sum(batch.Allowances)}}
 	r.window.AddProposal(toTime(r.now), r.now.Microseconds(), block.allowance, false)
-	executionTime := float64(len(batch.Writes)) * (1 - r.signatureShare) * float64(time.Second) / loopCapacity
+	executionTime := float64(len(batch.Writes)) * (1 - loopSignatureShare) * float64(time.Second) / loopCapacity
 	if sinceRestart := r.now - changeTime - r.outage; sinceRestart >= 0 && sinceRestart < r.coldTime {
 		executionTime *= r.coldSlowdown - (r.coldSlowdown-1)*float64(sinceRestart)/float64(r.coldTime)
 	}
@@ -247,7 +245,7 @@ func (r *loopRun) proposeBlock(batch Batch) {
 	var ends []time.Duration
 	for index := range r.voters {
 		voter, end, slowdown := &r.voters[index], r.now+loopDelay, 1.0
-		if index == r.voterCount-1 {
+		if index == r.voterCount-1 && r.now >= r.slowdownStart {
 			slowdown = max(r.slowdown, 1)
 		}
 		voter.starts = append(voter.starts, modelEvent{r.now, end, block.allowance})

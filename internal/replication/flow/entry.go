@@ -41,11 +41,11 @@ type entry struct {
 
 func (e *entry) isRemoved() bool { return e.heapIndex < 0 }
 
-// hasExpired reports whether every request for e has a deadline before now.
-// The queue drops such a write, because its execution would only delay those that can still succeed.
-func (e *entry) hasExpired(now time.Time) bool {
+// hasExpired reports whether every request for e has a deadline before receiptTime.
+// The queue omits such a write, because its execution would only delay those that can still succeed.
+func (e *entry) isLate(receiptTime time.Time) bool {
 	for waiting := e; waiting != nil; waiting = waiting.duplicate {
-		if deadline := waiting.request.origin.Deadline; deadline.IsZero() || !deadline.Before(now) {
+		if deadline := waiting.request.origin.Deadline; deadline.IsZero() || !deadline.Before(receiptTime) {
 			return false
 		}
 	}

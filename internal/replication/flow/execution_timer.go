@@ -95,14 +95,18 @@ func (t *ExecutionTimer) FinishBlock(now time.Time, usedWork work.Units) {
 
 // getCost returns the higher of the recent average and the cost of the newest block, so it rises at once and falls gradually.
 func (t *ExecutionTimer) getCost(now time.Time) Cost {
-	cost := initialCost
-	if t.totalAllowance > 0 {
-		cost = max(t.lastCost, Cost(t.totalTime/t.totalAllowance))
-	}
+	cost := max(t.lastCost, t.getAverageCost())
 	if len(t.allowances) > 0 {
 		cost = max(cost, Cost(now.Sub(t.start))/Cost(blockWork+t.allowances[0]))
 	}
 	return cost
+}
+
+func (t *ExecutionTimer) getAverageCost() Cost {
+	if t.totalAllowance == 0 {
+		return initialCost
+	}
+	return Cost(t.totalTime / t.totalAllowance)
 }
 
 // GetReport returns the report of a voter whose newest executed block is lag older than the newest certified one.
@@ -113,5 +117,5 @@ func (t *ExecutionTimer) GetReport(now time.Time, lag time.Duration) Report {
 	if len(t.allowances) == 0 {
 		lag = 0
 	}
-	return newReport(t.getCost(now), lag).withCostFloor(t.costFloor)
+	return newReport(t.getCost(now), lag).withCostFloor(t.costFloor).withAverageCost(max(t.getAverageCost(), t.costFloor))
 }

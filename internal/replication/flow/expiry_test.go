@@ -2,6 +2,7 @@ package flow
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 )
@@ -56,5 +57,62 @@ func TestExpiredWritesOfBurstsCauseNoRefusal(t *testing.T) {
 	getLoad := func(elapsed time.Duration) int { return newPulse(0, time.Second, 200, 50)(elapsed % (5 * time.Second)) }
 	if elapsed := newQueueDriver().measureTimeToRefusal(500*ms, getLoad); elapsed < time.Minute {
 		t.Errorf("the first refusal is after %v, expected none", elapsed)
+	}
+}
+
+func TestCallsWithShortTimeoutsKeepMostOfTheCapacityInAnOverload(t *testing.T) {
+	for timeout, minShare := range map[time.Duration]float64{500 * ms: 0.5, 750 * ms: 0.75, time.Second: 0.8} {
+		for _, load := range []float64{1.2, 3} {
+			for seed := range uint64(loopSeedCount) {
+				model := closedLoop{load: load, meanWait: 5 * ms, timeout: timeout, end: 30 * time.Second}
+				if result := model.run(seed); result.share < minShare {
+					t.Errorf("load %v, timeout %v, seed %d: the result is %+v, expected a share of %v", load, timeout, seed, result, minShare)
+				}
+			}
+		}
+	}
+}
+
+func TestLateWriteIsRefusedOnlyForABacklogOrInAnOverload(t *testing.T) {
+	const writeCount = 2 * backlogWriteCount
+	fullWindow := Forecast{testCost, testCost.getWork(windowTime), windowTime}
+	for name, test := range map[string]struct {
+		prefix                      string
+		timeout                     time.Duration
+		forecast                    Forecast
+		isOverloaded                bool
+		proposedCount, refusedCount int
+	}{
+		"a backlog":          {"ann/", time.Second, fullWindow, false, 0, writeCount},
+		"a backlog in time":  {"ann/", 2 * time.Second, fullWindow, false, writeCount, 0},
+		"a burst":            {"", time.Second, fullWindow, false, 0, 0},
+		"an overload":        {"", time.Second, fullWindow, true, 0, writeCount},
+		"an overstated cost": {"", time.Second, Forecast{testCost, fullWindow.uncertifiedWork, 100 * ms}, true, writeCount, 0},
+		"expired calls":      {"", -ms, Forecast{}, true, 0, 0},
+	} {
+		d, limit := newQueueDriver(), limitWrites(writeCount)
+		if limit.Forecast = test.forecast; test.isOverloaded {
+			d.startOverload(d.now)
+		}
+		d.addCall(test.timeout, listNames(test.prefix, writeCount)...)
+		batch, refusals := d.TakeBlock(d.now, limit, math.MaxInt)
+		if len(batch.Writes) != test.proposedCount || len(refusals) != test.refusedCount || d.isOverloaded != test.isOverloaded {
+			t.Errorf("%s: %d writes were proposed and %d refused, and isOverloaded is %t, expected %+v", name, len(batch.Writes), len(refusals), d.isOverloaded, test)
+		}
+	}
+}
+
+// A stall gives both a huge cost and a huge latency.
+func TestForecastAfterAStallIsAtMostThatOfAFullWindow(t *testing.T) {
+	var window Window
+	window.SetPace(Pace{QuorumCost: 1000 * testCost}, testInterval)
+	window.AddProposal(toTime(0), 1, minBlockWork, false)
+	window.AddCertificate(toTime(time.Minute), 1)
+	if latency := window.GetForecast().getLatency(minBlockWork); latency != 0 {
+		t.Errorf("without uncertified work the latency is %v, expected 0", latency)
+	}
+	window.AddProposal(toTime(time.Minute), 2, minBlockWork, false)
+	if latency := window.GetForecast().getLatency(minBlockWork); latency != 1200*ms {
+		t.Errorf("the latency is %v, expected 1.2s", latency)
 	}
 }

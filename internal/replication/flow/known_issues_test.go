@@ -35,12 +35,3 @@ func TestKnownIssueCrashNearTheCapacityFailsWrites(t *testing.T) {
 		}
 	}
 }
-
-// With cheaper writes than those of large-app.json, the retries and hedges of an outage take a larger share of the capacity.
-func TestKnownIssueCrashAtHalfTheCapacityFailsCheapWrites(t *testing.T) {
-	for _, model := range []closedLoop{newCrash(0.5, 7*time.Second, 2), newCrash(0.5, 8*time.Second, 1.5)} {
-		if result := model.run(0); result.failedCount == 0 || result.lastFailure > callTimeout+time.Second {
-			t.Errorf("%+v: the result is %+v, expected failures that end within 11s", model, result)
-		}
-	}
-}

@@ -112,14 +112,16 @@ type BlockLimit struct {
 	SegmentBytes int
 	// Interval is the block interval, for which a write waits even if its block has room.
 	Interval time.Duration
+	// Forecast decides which writes are late; see expiry.go.
+	Forecast Forecast
 }
 
-// Queue holds the writes that the leader will propose. It refuses by waiting time, so it needs no estimate
+// Queue holds the writes that the leader will propose. It refuses by waiting time, so only short timeouts need an estimate
 // of the capacity. Losing its content is harmless, because replicas forward it again to the next leader.
 //
 // Invariants:
 //   - Until Clear, every write of a request is either proposed or refused to that request, and not both. One
-//     whose calls have all timed out is dropped instead, and still counts toward an overload; see expiry.go.
+//     that is late for all its calls may be dropped instead, and still counts toward an overload; see expiry.go.
 //   - A write is queued once and keeps its position, however many requests bring it.
 //   - The writes of an account are proposed in order of arrival, unless one is refused or deferred.
 //     Those of its recovery key count as another account's.
@@ -146,9 +148,10 @@ type termState struct {
 	byHash     map[uint64]*entry
 	accounts   map[uint64]accountState
 	byteCount  int
-	allowance  work.Units
-	// expiredWork is the allowances that dropExpired has counted since the last overload, or since no write without a backlog was queued.
-	expiredWork work.Units
+	// allowance is that of all queued entries. sharedWork omits those with a backlog, which delay no other write.
+	allowance, sharedWork work.Units
+	// droppedWork is the allowances that removeLate has counted since the last overload, or since a block took all of sharedWork.
+	droppedWork work.Units
 	// proposedOffset is the highest backlogOffset that has been proposed.
 	lastArrivalNumber, proposedOffset int64
 	// unexecuted holds the blocks with writes whose deferrals are still unknown, oldest first.
@@ -269,7 +272,7 @@ func (q *Queue) addRequest(from *request, batch Batch, keyIndexes KeyIndexes) (r
 				account.newest = added
 				q.advancePredecessors(added)
 			}
-			q.allowance += added.allowance
+			q.allowance, q.sharedWork = q.allowance+added.allowance, q.sharedWork+added.allowance
 			q.accounts[added.accountHash], q.byHash[added.hash], q.byArrival = account, added, append(q.byArrival, added)
 		}
 	}
@@ -331,10 +334,13 @@ func (q *Queue) isProposed(hash uint64) bool {
 // setPriority is start-time fair queuing among the accounts with a backlog.
 func (q *Queue) setPriority(added *entry, maxAccountWork work.Units) {
 	account := q.accounts[added.accountHash]
-	added.backlogOffset = 0
+	if added.backlogOffset != 0 {
+		added.backlogOffset, q.sharedWork = 0, q.sharedWork+added.allowance
+	}
 	if account.nextOffset != 0 || account.allowance > maxAccountWork || added.allowance > backlogWork || len(added.data) > maxWholeBytes {
 		added.backlogOffset = max(account.nextOffset, q.proposedOffset+1)
 		account.nextOffset = added.backlogOffset + int64(added.allowance)
+		q.sharedWork -= added.allowance
 		q.accounts[added.accountHash] = account
 	} else if added.isRecovery {
 		added.sequence += recoverySequenceOffset
@@ -383,19 +389,24 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
 	mayTakeAll := q.byteCount <= min(limit.Bytes, maxBytes) && q.allowance <= limit.Work && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder && q.split == nil
+	if q.recovery.outage > 0 {
+		limit.Forecast = Forecast{} // The calls of an outage need all the time that they have left.
+	}
+	q.checkDroppedWork(now)
+	droppedWork := q.droppedWork
 	block := q.startBlock(now)
 	if mayTakeAll && !slices.ContainsFunc(q.byPriority, q.mayOvertake) {
-		batch = q.takeAll(now, block)
+		batch, refusals = q.takeAll(now, block, limit.Forecast)
 	} else {
 		// Some writes must wait or be refused, and the requests of the oldest would end before their certificate.
 		refusals = q.refuseOlder(now, burstWait+q.recovery.outage, refusals)
-		batch = q.takeByPriority(now, block, limit, maxBytes)
+		batch, refusals = q.takeByPriority(now, block, limit, maxBytes, refusals)
 	}
 	if q.recovery.outage > 0 {
-		q.recovery.addBlock(now, work.Sum(batch.Allowances), q.sumWorkWithoutBacklogs(), q.getLongestWait(now))
+		q.recovery.addBlock(now, work.Sum(batch.Allowances), q.sharedWork, q.getLongestWait(now))
 	}
-	if q.expiredWork > 0 {
-		q.checkExpiredWork(now)
+	if q.sharedWork == 0 && q.droppedWork == droppedWork {
+		q.droppedWork = 0
 	}
 	if len(block.accountHashes) > 0 {
 		q.unexecuted = append(q.unexecuted, block)
@@ -417,32 +428,26 @@ func (q *Queue) getLongestWait(now time.Time) time.Duration {
 	return 0
 }
 
-// sumWorkWithoutBacklogs omits the accounts with a backlog, which delay no other write.
-func (q *Queue) sumWorkWithoutBacklogs() (total work.Units) {
-	for _, queued := range q.byPriority {
-		if queued.backlogOffset == 0 {
-			total += queued.allowance
-		}
-	}
-	return total
-}
-
 // takeAll keeps the order of arrival among accounts too.
-func (q *Queue) takeAll(now time.Time, block *unexecutedBlock) Batch {
+func (q *Queue) takeAll(now time.Time, block *unexecutedBlock, forecast Forecast) (batch Batch, refusals []Refusal) {
 	writeCount := len(q.byHash)
-	batch := Batch{Writes: make([][]byte, 0, writeCount), Allowances: make([]work.Units, 0, writeCount)}
+	batch = Batch{Writes: make([][]byte, 0, writeCount), Allowances: make([]work.Units, 0, writeCount)}
 	for _, queued := range q.byArrival {
-		if !queued.isRemoved() && !queued.hasExpired(now) {
+		switch latency := forecast.getLatency(q.allowance); {
+		case queued.isRemoved():
+		case queued.isLate(now.Add(latency)):
+			refusals = q.removeLate(now, queued, latency, refusals)
+		default:
 			q.propose(&batch, block, queued, queued.data)
 		}
 	}
-	q.byPriority, q.byArrival, q.byteCount, q.allowance = nil, nil, 0, 0
+	q.byPriority, q.byArrival, q.byteCount, q.allowance, q.sharedWork = nil, nil, 0, 0, 0
 	// New maps, because clearing those that a stall has grown would take as long for every later block.
 	q.byHash, q.accounts = make(map[uint64]*entry, writeCount), make(map[uint64]accountState, writeCount)
-	return batch
+	return batch, refusals
 }
 
-func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit BlockLimit, maxBytes int) (batch Batch) {
+func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit BlockLimit, maxBytes int, refusals []Refusal) (batch Batch, _ []Refusal) {
 	var held heldEntries
 	var allowance work.Units
 	byteCount := 0
@@ -451,8 +456,8 @@ func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit Bloc
 	}
 	for len(q.byPriority) > 0 && hasRoom() {
 		next := q.byPriority[0]
-		if next.hasExpired(now) {
-			q.dropExpired(now, next)
+		if latency := limit.Forecast.getLatency(min(allowance+q.allowance, limit.Work)); next.isLate(now.Add(latency)) {
+			refusals = q.removeLate(now, next, latency, refusals)
 			continue
 		}
 		if held.hasAccountOf(next) || q.mayOvertake(next) {
@@ -477,7 +482,7 @@ func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit Bloc
 		q.firstHeld = held.entries[0]
 	}
 	q.needsPriorityOrder = q.needsPriorityOrder && len(q.byPriority) > 0
-	return batch
+	return batch, refusals
 }
 
 // propose adds taken to batch, which is that of block. data is all of it, or its last segment.
@@ -498,22 +503,13 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 			break
 		}
 		oldCount++
-		isAccountOnly := queued.backlogOffset != 0
-		survivesOverload := (queued.request.isStarted || queued.wasHeld) && !isAccountOnly
+		survivesOverload := (queued.request.isStarted || queued.wasHeld) && queued.backlogOffset == 0
 		switch {
 		case queued.isRemoved():
 		case (queued == q.split || queued.request.isDeferred) && now.Sub(queued.request.arrival) <= maxStall, maxWait < burstWait && survivesOverload:
 			spared = append(spared, queued)
 		default:
-			for waiting := queued; waiting != nil; waiting = waiting.duplicate {
-				if !waiting.request.isDeferred {
-					refusals = append(refusals, Refusal{waiting.request.origin, waiting.index, isAccountOnly})
-				}
-			}
-			q.remove(queued, true)
-			if q.lastRefusal = now; !isAccountOnly {
-				q.startOverload(now)
-			}
+			refusals = q.refuseEntry(now, queued, refusals)
 		}
 	}
 	clear(q.byArrival[:oldCount])
@@ -522,9 +518,24 @@ func (q *Queue) refuseOlder(now time.Time, maxWait time.Duration, refusals []Ref
 	return refusals
 }
 
+// refuseEntry removes refused, and appends a Refusal for each request that waits for it.
+func (q *Queue) refuseEntry(now time.Time, refused *entry, refusals []Refusal) []Refusal {
+	isAccountOnly := refused.backlogOffset != 0
+	for waiting := refused; waiting != nil; waiting = waiting.duplicate {
+		if !waiting.request.isDeferred {
+			refusals = append(refusals, Refusal{waiting.request.origin, waiting.index, isAccountOnly})
+		}
+	}
+	q.remove(refused, true)
+	if q.lastRefusal = now; !isAccountOnly {
+		q.startOverload(now)
+	}
+	return refusals
+}
+
 // startOverload shortens the wait to overloadWait, or prolongs that state.
 func (q *Queue) startOverload(now time.Time) {
-	q.isOverloaded, q.lastOverload, q.recovery.outage, q.expiredWork = true, now, 0, 0
+	q.isOverloaded, q.lastOverload, q.recovery.outage, q.droppedWork = true, now, 0, 0
 }
 
 // remove takes an entry out of the queue. A backlog lasts until the account has no queued write, so that no
@@ -538,7 +549,9 @@ func (q *Queue) remove(removed *entry, isRefused bool) {
 	removed.previous = nil // A busy account would otherwise retain all its writes.
 	account := q.accounts[removed.accountHash]
 	account.byteCount, q.byteCount = account.byteCount-len(removed.data), q.byteCount-len(removed.data)
-	q.allowance -= removed.allowance
+	if q.allowance -= removed.allowance; removed.backlogOffset == 0 {
+		q.sharedWork -= removed.allowance
+	}
 	account.allowance -= removed.allowance
 	if isRefused && account.allowance <= backlogWork {
 		account.nextOffset = 0

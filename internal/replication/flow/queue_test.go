@@ -433,7 +433,7 @@ func TestQueueInvariants(t *testing.T) {
 				t.Fatalf("seed %d: write %s has %d outcomes, expected 1", seed, name, outcomeCounts[name])
 			}
 		}
-		if d.byteCount != 0 || len(d.accounts) != 0 || len(d.byPriority) != 0 {
+		if d.byteCount != 0 || d.sharedWork != 0 || len(d.accounts) != 0 || len(d.byPriority) != 0 {
 			t.Fatalf("seed %d: the empty queue has %d bytes, %d accounts and %d entries", seed, d.byteCount, len(d.accounts), len(d.byPriority))
 		}
 	}

@@ -15,14 +15,14 @@ const (
 	// drainCheckDelay is as late as possible, because a cold cache at half of the capacity at first drains no faster than a warm one at
 	// the capacity. The SDKs retry refused writes for about 4 s more, so the failures still end within callTimeout of the outage.
 	drainCheckDelay = callTimeout / 2
-	// maxDrainTime then lets the backlog of the longest outage pass up to about 90% of the capacity.
-	maxDrainTime = 6 * time.Second
+	// drainTolerance covers the error of that rate, which is about one of its seven blocks.
+	drainTolerance = time.Second
 )
 
 // recovery extends the wait in a Queue by the length of the last outage, until the backlog of that has drained.
 //
-// A long backlog that hardly drains would fail calls at each later pause, for minutes. So it is checked once, drainCheckDelay
-// after the outage, and refused if it takes over maxDrainTime at the rate of the last burstWait.
+// A backlog that grows, as the hedges of its calls can make it near the capacity, would be refused much later. So it is checked once,
+// drainCheckDelay after the outage, and refused if it takes longer than the outage at the rate of the last burstWait.
 // See journal/outage-backlog.md.
 //
 // Invariant: from maxStall on, the extension is at most the least value that the longest wait has had since. So a backlog that has passed
@@ -65,15 +65,15 @@ func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units, lon
 	}
 	if elapsed >= drainCheckDelay && !r.isChecked {
 		r.isChecked = true
-		if float64(queuedWork)*now.Sub(r.sampleStart).Seconds() > float64(r.sampledWork)*maxDrainTime.Seconds() {
+		if float64(queuedWork)*now.Sub(r.sampleStart).Seconds() > float64(r.sampledWork)*(r.outage+drainTolerance).Seconds() {
 			r.outage = 0
 		}
 	}
 }
 
-// addExpiredWrite takes the wait of a dropped write whose account has no backlog. It reports whether that
+// addDroppedWrite takes the wait of a dropped write whose account has no backlog. It reports whether that
 // write counts toward an overload. Until the check none does, because the outage has used up the timeouts of its calls.
-func (r *recovery) addExpiredWrite(wait time.Duration) (isCounted bool) {
+func (r *recovery) addDroppedWrite(wait time.Duration) (isCounted bool) {
 	if r.isChecked && wait > burstWait {
 		r.outage = 0
 	}

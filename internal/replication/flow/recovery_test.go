@@ -41,8 +41,9 @@ func TestBacklogOfAnOutageIsRefusedEarlyOrNotAtAll(t *testing.T) {
 		load, importedCount int
 		isRefusalExpected   bool
 	}{
-		{7 * time.Second, 95, 0, true},
-		{7 * time.Second, 100, 0, true},
+		{7 * time.Second, 110, 0, true},
+		{3 * time.Second, 115, 0, true},
+		{7 * time.Second, 95, 0, false},
 		{7 * time.Second, 80, 0, false},
 		{7 * time.Second, 50, 9999, false},
 		{3 * time.Second, 100, 0, false},

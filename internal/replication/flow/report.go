@@ -18,6 +18,9 @@ const (
 	minCost                       = 1.0 / 64
 	// A cost floor above that level is rounded to one of marginCount steps of levelsPerMargin levels.
 	levelsPerMargin, marginCount = levelsPerDoubling / 2, 40
+	// An average cost below that level is rounded up to one of spikeCount steps of levelsPerSpike levels. So it is at least 71% of
+	// the level. With more steps, the sudden slowdown of one needed voter can delay a certificate by over 3 s.
+	levelsPerSpike, spikeCount = levelsPerDoubling / 4, 3
 	// lifetimeIntervals is the number of report intervals after which a silent voter no longer counts as live.
 	lifetimeIntervals = 10
 
@@ -54,6 +57,8 @@ type Report struct {
 	progress progress
 	// margin is the distance from level up to the cost floor, or 0.
 	margin int
+	// spike is the distance from level down to the average cost.
+	spike int
 }
 
 func newReport(cost Cost, lag time.Duration) Report {
@@ -75,12 +80,26 @@ func (r Report) withCostFloor(floor Cost) Report {
 	return r
 }
 
+func (r Report) withAverageCost(average Cost) Report {
+	levelDistance := levelsPerDoubling * math.Log2(float64(max(r.getCost()/average, 1)))
+	r.spike = int(min(levelDistance/levelsPerSpike, spikeCount-1))
+	return r
+}
+
 func getLevelCost(level int) Cost { return Cost(minCost * math.Exp2(float64(level)/levelsPerDoubling)) }
 
 func (r Report) getCost() Cost { return getLevelCost(r.level) }
 
 // getWindowCost returns the higher of the cost and the cost floor.
 func (r Report) getWindowCost() Cost { return getLevelCost(r.level + r.margin*levelsPerMargin) }
+
+// getSustainedCost returns the higher of the average cost and the cost floor.
+func (r Report) getSustainedCost() Cost {
+	if r.margin > 0 {
+		return r.getWindowCost()
+	}
+	return getLevelCost(r.level - r.spike*levelsPerSpike)
+}
 
 // Histogram counts the voters that have sent each Report. Its size depends on how much they differ, not on their number.
 type Histogram map[Report]int
@@ -103,7 +122,9 @@ func (h Histogram) getQuorumCost(quorum int, getCost func(Report) Cost) Cost {
 
 const progressCount = int(recovering) + 1
 
-func (r Report) getCode() int { return (r.margin*levelCount+r.level)*progressCount + int(r.progress) }
+func (r Report) getCode() int {
+	return ((r.margin*spikeCount+r.spike)*levelCount+r.level)*progressCount + int(r.progress)
+}
 
 // Append appends two uvarints for each report: its margin, level and progress, and its count.
 func (h Histogram) Append(destination []byte) []byte {
@@ -117,9 +138,10 @@ func (h Histogram) Append(destination []byte) []byte {
 func ReadHistogram(reader *codec.Reader, maxVoterCount int) Histogram {
 	histogram := Histogram{}
 	for reader.Remaining() > 0 && reader.Err() == nil {
-		code := reader.ReadCount("report", marginCount*levelCount*progressCount-1)
+		code := reader.ReadCount("report", marginCount*spikeCount*levelCount*progressCount-1)
 		if count := min(reader.ReadCount("number of voters", math.MaxUint16), maxVoterCount); count > 0 {
-			histogram[Report{code / progressCount % levelCount, progress(code % progressCount), code / progressCount / levelCount}] += count
+			level, distances := code/progressCount%levelCount, code/progressCount/levelCount
+			histogram[Report{level, progress(code % progressCount), distances / spikeCount, distances % spikeCount}] += count
 			maxVoterCount -= count
 		}
 	}
@@ -129,6 +151,7 @@ func ReadHistogram(reader *codec.Reader, maxVoterCount int) Histogram {
 // Pace is what the leader concludes from the reports.
 type Pace struct {
 	// QuorumCost is that of the slowest voter that a certificate needs, and at least its cost floor. It sizes the window.
+	// Above MedianCost it follows that voter's average, because the highest of many voters' last blocks is mostly a wait for a core.
 	QuorumCost Cost
 	// MedianCost is that of the median live voter. It sizes the blocks, and is below QuorumCost only while voters are missing.
 	MedianCost Cost
@@ -142,7 +165,7 @@ type Pace struct {
 // slower than the quorum, because a cold cache is no reason to refuse writes. One that is over maxSlowdown times slower,
 // or stuck, would lag in any case and is ignored. So whatever a minority reports, MinCost is at most maxSlowdown times QuorumCost.
 func (h Histogram) GetPace(quorum int) Pace {
-	pace := Pace{QuorumCost: h.getQuorumCost(quorum, Report.getWindowCost)}
+	var pace Pace
 	// A rate follows what the blocks really take, so it ignores the cost floors.
 	quorumCost, liveCount := h.getQuorumCost(quorum, Report.getCost), 0
 	for _, count := range h {
@@ -163,6 +186,7 @@ func (h Histogram) GetPace(quorum int) Pace {
 		}
 	}
 	pace.MedianCost = h.getQuorumCost(min(quorum, liveCount/2+1), Report.getWindowCost)
+	pace.QuorumCost = max(pace.MedianCost, h.getQuorumCost(quorum, Report.getSustainedCost))
 	if index := len(laggingCosts) - 1 - ignoredCount; index >= 0 {
 		slices.Sort(laggingCosts)
 		pace.MinCost = min(laggingCosts[index]/pacedShare, maxCost)

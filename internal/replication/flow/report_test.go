@@ -47,7 +47,7 @@ func TestNoReportOfAMinorityThrottlesWithoutBound(t *testing.T) {
 		quorum := 3 + random.IntN(30)
 		histogram := Histogram{honest: quorum}
 		for range random.IntN(quorum) {
-			histogram[Report{random.IntN(levelCount), progress(random.IntN(progressCount)), random.IntN(marginCount)}]++
+			histogram[Report{random.IntN(levelCount), progress(random.IntN(progressCount)), random.IntN(marginCount), random.IntN(spikeCount)}]++
 		}
 		if pace := histogram.GetPace(quorum); pace.QuorumCost != honest.getCost() || pace.MinCost > maxSlowdown*honest.getCost() {
 			t.Fatalf("the pace of %v is %+v, expected the honest cost, and at most %d times that", histogram, pace, maxSlowdown)

@@ -62,6 +62,8 @@ type Window struct {
 	// termStart is the timestamp of the first block that this replica has proposed in its term, or 0.
 	termStart int64
 	slowStart slowStart
+	// lastLatency is the time from a proposal with work to the last certificate that has covered one.
+	lastLatency time.Duration
 	// pacedUntil is when a voter at Pace.MinCost would finish the proposed blocks.
 	pacedUntil time.Time
 	// stepTimestamp identifies the uncertified block with a step, or is 0. stepProposal is when that was proposed.
@@ -122,6 +124,16 @@ func (w *Window) GetSpareWork(now time.Time) work.Units {
 	defer w.mutex.Unlock()
 	_, spareWork := w.getRoomLocked(now)
 	return spareWork
+}
+
+// GetForecast returns the Forecast for the next block. That is zero without uncertified work, so a stale latency cannot stop the writes.
+func (w *Window) GetForecast() Forecast {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.blocks) == 0 {
+		return Forecast{}
+	}
+	return Forecast{w.pace.QuorumCost, w.getUncertifiedWork(), min(w.lastLatency, windowTime+w.interval)}
 }
 
 // getRoomLocked returns the results of GetBlockLimit and GetSpareWork. Both are 0 while no block has room.
@@ -213,7 +225,8 @@ func (w *Window) AddCertificate(now time.Time, timestamp int64) {
 	defer w.mutex.Unlock()
 	w.lastCertified = max(w.lastCertified, timestamp)
 	if len(w.blocks) > 0 && w.blocks[0].timestamp <= timestamp {
-		w.slowStart.addCertificate(now, w.interval, now.Sub(w.blocks[0].proposal), w.getUncertifiedWork())
+		w.lastLatency = now.Sub(w.blocks[0].proposal)
+		w.slowStart.addCertificate(now, w.interval, w.lastLatency, w.getUncertifiedWork())
 	}
 	w.blocks = slices.DeleteFunc(w.blocks, func(block uncertifiedBlock) bool { return block.timestamp <= timestamp })
 	if w.stepTimestamp != 0 && w.stepTimestamp <= timestamp {
