@@ -59,7 +59,7 @@ The test takes 6 minutes of CPU time on four cores, where it took under 2 on one
 
 | Test | Result of the former test | Now |
 |---|---|---|
-| `TestIndexIsBackfilledUnderWritesAndAcrossACrash`: 20 concurrent batches within 10 s | They take 1.2 to 1.4 s on two cores. It passed 20 of 20 runs at the lowest priority and a load average of 187 on 32 vCPUs | Restored |
+| `TestIndexIsBackfilledUnderWritesAndAcrossACrash`: 20 concurrent batches within 10 s | They take 1.2 to 1.4 s on two cores. It passed 20 of 20 runs at the lowest priority and a load average of 187 on 32 vCPUs, and failed at 316 on half of them | The concurrent load is restored, with a timeout of 25 s. No promise covers its speed |
 | `TestNamedPrefetchLoadsWhatLikesReadAndIgnoresInvalidOperations`: a saving of 10 loads | The prefetch saves 21 in each of 120 runs | Restored. The later check of the allowance is the stricter one, and stays |
 | `TestCheapCheckpointsKeepTheReplayShort`: 2 s | It states the constant `replayTimeFactor`, which [rose from 4 to 6](disk-write-cpu.md) | Stays. The bounds of 1 and 8 s are unchanged |
 | `TestSlowMinorityDelaysNoOtherReplica` without a hedge at 1,100 ms | Fails with 12, 60 and 200 replicas: 3 of 7, 16 of 31 and 7 of 101 writes arrive in time | Stays, for the reason in the first table |

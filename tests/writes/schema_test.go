@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
@@ -55,9 +56,11 @@ func TestIndexIsBackfilledUnderWritesAndAcrossACrash(t *testing.T) {
 			t.Error(err)
 		}
 	}
+	// All batches must execute within one call's timeout, and their speed is not the subject of this test.
+	loader, _ := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 25 * time.Second})
 	var writers sync.WaitGroup
 	for range initialCount / batchSize {
-		writers.Go(func() { writePosts(f.client.NewSession(), batchSize) })
+		writers.Go(func() { writePosts(loader.NewSession(), batchSize) })
 	}
 	writers.Wait()
 
