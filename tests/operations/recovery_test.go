@@ -217,9 +217,14 @@ func TestMinorityRefusesWritesAndStaleReads(t *testing.T) {
 	if _, err := listOwners(t.Context(), f.session); err != nil {
 		t.Fatal(err)
 	}
+	// A client's first write reads the schema, which needs a fresh root.
+	client, key := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 2 * time.Second, MaxAge: time.Second})
+	clustertest.WaitUntil(t, "the client has the schema", func() error {
+		_, err := client.NewSession().FetchSchema(t.Context())
+		return err
+	})
 	f.Replicas[2].Kill()
 	f.Replicas[3].Kill()
-	client, key := clustertest.OpenClient(t, f.Cluster, proofjoin.Options{Timeout: 2 * time.Second, MaxAge: time.Second})
 	if _, err := client.NewSession().Write(t.Context(), key, social.PutProfile("minority", "", "")); !errors.Is(err, proofjoin.ErrUnknownOutcome) {
 		t.Fatalf("write in a minority returned %v, expected an unknown outcome", err)
 	}
