@@ -63,6 +63,7 @@ The test takes 6 minutes of CPU time on four cores, where it took under 2 on one
 | `TestNamedPrefetchLoadsWhatLikesReadAndIgnoresInvalidOperations`: a saving of 10 loads | The prefetch saves 21 in each of 120 runs | Restored. The later check of the allowance is the stricter one, and stays |
 | `TestCheapCheckpointsKeepTheReplayShort`: 2 s | It states the constant `replayTimeFactor`, which [rose from 4 to 6](disk-write-cpu.md) | Stays. The bounds of 1 and 8 s are unchanged |
 | `TestSlowMinorityDelaysNoOtherReplica` without a hedge at 1,100 ms | Fails with 12, 60 and 200 replicas: 3 of 7, 16 of 31 and 7 of 101 writes arrive in time | Stays, for the reason in the first table |
+| `TestFailoverTime` with links of 300 ms above 150 voters | With 200 voters, 6 of 6 runs replace the leader within 2.3 s. With 500, the leader stays in both runs | Stays. The promise is a certificate in time, not a new leader, and `TestSlowLeaderKeepsTheTimeLimits` checks that |
 | `TestCleaningBoundsTheDisk` with the former cache, which is 2 MiB for today's eight times larger state | Fails. The disk peaks at 57.0 MB of the allowed 48, and stays bounded. With 4, 8 and 16 MiB it peaks at 47.6, 46.8 and 47.2 MB | Stays. That cache is under a third of the 7 MB that are then resident, which [storage.md](../docs/storage.md#sizing) excludes |
 | The first block of a backlog: 32 KiB | It states a quarter of `minUplinkBytes`, which belongs to a window that replaced the former one | Stays |
 | A corrupt log is gone at the rejoin | The old log is [kept until its replacement serves](directory-replacement.md), which saved acknowledged writes | Stays |

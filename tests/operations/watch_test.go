@@ -171,12 +171,13 @@ func TestReplicaWithoutAQuorumOrThatStopsReleasesItsWaiters(t *testing.T) {
 	f := startFixture(t, cluster.InitOptions{})
 	// A wait ends with success while the replica lacks the keys of its blocks, and otherwise only at its timeout.
 	waitForRefusal := func(index int, fault func()) api.Code {
-		time.AfterFunc(time.Second, fault)
 		for {
 			status := f.waitForStatus(index, "it answers", func(api.Status) bool { return true })
 			request := api.WaitRequest{Root: api.RootSelector{MinHeight: status.CertifiedHeight}, Timeout: api.MaxWaitTimeout}
-			start, refusal := time.Now(), api.Refusal{}
-			if result := sendRequest(t, http.MethodPost, f.getEndpoint(index)+api.WaitPath, bytes.NewReader(request.Append(nil))); result.statusCode != http.StatusOK {
+			// The fault must meet a wait that the replica holds, not the time between two requests.
+			start, refusal, faultTimer := time.Now(), api.Refusal{}, time.AfterFunc(time.Second, fault)
+			result := sendRequest(t, http.MethodPost, f.getEndpoint(index)+api.WaitPath, bytes.NewReader(request.Append(nil)))
+			if faultTimer.Stop(); result.statusCode != http.StatusOK {
 				requireNoError(t, refusal.Decode(result.body))
 				return refusal.Code
 			} else if time.Since(start) >= api.MaxWaitTimeout {
