@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/replication/consensus"
 	"github.com/proofjoin/proofjoin/internal/store"
@@ -41,6 +40,9 @@ type checkpointer struct {
 	leases leaseTable
 	// requiresAllChecks is set by checkSkippedSignatures, until the next certified checkpoint.
 	requiresAllChecks atomic.Bool
+	// attemptCount counts the iterations of run. diskFault is the error of the last one, or nil, if that was a full disk.
+	attemptCount atomic.Int64
+	diskFault    atomic.Pointer[error]
 
 	// mutex serializes checkpoints, whose heights must ascend, and guards the fields below.
 	mutex    sync.Mutex
@@ -92,6 +94,12 @@ func (c *checkpointer) requestIfLastCertified(certified *Root) bool {
 // the disk is full or slower than the writes, or if certificates are late.
 func (c *checkpointer) waitForSpace(ctx context.Context, base *store.Snapshot) {
 	p := c.pipeline
+	// One attempt is enough, because a checkpoint may need the certificate of a later block.
+	if count := c.attemptCount.Load(); p.store.IsShortOfSpace() {
+		c.requestCheckpoint()
+		for c.attemptCount.Load() == count && c.diskFault.Load() == nil && sleep(ctx, checkpointPollInterval) { //nolint:revive // The condition waits.
+		}
+	}
 	for (p.store.IsFull(base) || !p.store.CanFitCommit() && (p.publisher.expectsCertificates() || p.publisher.awaitsCheckpoint())) && sleep(ctx, checkpointPollInterval) {
 		c.requestIfNeeded()
 	}
@@ -99,7 +107,7 @@ func (c *checkpointer) waitForSpace(ctx context.Context, base *store.Snapshot) {
 
 func (c *checkpointer) run(ctx context.Context) error {
 	r := c.pipeline.replica
-	for {
+	for failureCount := 0; ; {
 		select {
 		case <-time.After(time.Duration(r.settings.CheckpointInterval)):
 		case <-c.requests:
@@ -112,6 +120,7 @@ func (c *checkpointer) run(ctx context.Context) error {
 			return err
 		}
 		err := c.saveNewest()
+		c.attemptCount.Add(1)
 		if errors.Is(err, store.ErrExpired) {
 			c.requestCheckpoint() // A newer root has replaced it.
 			continue
@@ -119,7 +128,10 @@ func (c *checkpointer) run(ctx context.Context) error {
 		if errors.Is(err, store.ErrDiskFull) {
 			// The previous checkpoint and the log are intact, so the replica goes on from memory.
 			r.logger.Error("checkpoint failed", "error", err)
-			c.setReason(err.Error())
+			c.diskFault.Store(&err)
+			if failureCount++; failureCount >= maxFullDiskAttemptCount && c.pipeline.estimateRestartGain() >= minGainBytes {
+				return fmt.Errorf("%w; %w", err, errHasRoom)
+			}
 			sleep(ctx, recoveryDelay)
 			c.requestCheckpoint()
 			continue
@@ -127,14 +139,8 @@ func (c *checkpointer) run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("checkpoint: %w", err)
 		}
-		c.setReason("")
-	}
-}
-
-// setReason says what impairs the replica, if it serves.
-func (c *checkpointer) setReason(reason string) {
-	if current := c.pipeline.replica.condition.Load(); current.state == api.Serving {
-		c.pipeline.replica.condition.CompareAndSwap(current, &condition{api.Serving, reason})
+		failureCount = 0
+		c.diskFault.Store(nil)
 	}
 }
 
@@ -192,6 +198,7 @@ func (c *checkpointer) saveLocked(root *Root) error {
 	c.setStored(root.certificate, root.position, root.chain)
 	c.leases.removeExpired(time.Now())
 	c.pipeline.node.ReportCheckpoint(root.position)
+	c.pipeline.replica.reclaimer.recordCheckpoint(c.pipeline.store, root.position)
 	c.pipeline.replica.metrics.checkpointSeconds.Observe(time.Since(start).Seconds())
 	return nil
 }

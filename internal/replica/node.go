@@ -64,7 +64,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 		committed = certificates.file.GetCommittedEntry()
 		certificates.file.Close()
 	}
-	store, err := r.openStoreOfLastRestore(ctx)
+	store, err := r.openStoreWithRoom(ctx)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (r *Replica) runNode(ctx context.Context) error {
 	if store != nil {
 		nodeConfig.Checkpoint = store.metadata.Position
 	}
-	node, err := consensus.Open(nodeConfig)
+	node, err := r.openNode(nodeConfig)
 	if err != nil {
 		if store != nil {
 			store.Close()

@@ -100,6 +100,7 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	group.Go(func() error { return p.purgeTakedowns(groupContext) })
 	group.Go(func() error { return p.scrubStore(groupContext) })
 	group.Go(func() error { return p.watchOriginal(groupContext) })
+	group.Go(func() error { return p.watchSpace(groupContext) })
 	group.Go(func() error { return p.preload(groupContext) })
 	group.Go(func() error { return p.settleChanges(groupContext) })
 	group.Go(func() error { return p.followLeadership(groupContext) })

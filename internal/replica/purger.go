@@ -17,7 +17,8 @@ import (
 
 const (
 	purgeRecordVersion = 1
-	// purgeRetryDelay is the pause after a failed purge, such as on a full disk.
+	// purgeRetryDelay is the pause after a failed purge, such as on a full disk. It doubles with each further one, up to
+	// config.Settings.PurgeInterval, because a purge that lasting damage fails still rewrites the index.
 	purgeRetryDelay = time.Minute
 )
 
@@ -53,14 +54,17 @@ func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 	if err != nil {
 		r.logger.Warn("ignored the record of the last purge", "error", err)
 	}
-	for sleep(ctx, time.Duration(r.settings.CheckpointInterval)) {
+	for delay := purgeRetryDelay; sleep(ctx, time.Duration(r.settings.CheckpointInterval)); {
 		root := p.latest.Load()
 		if root == nil || !r.isPurgeDue(last.Time, root.Header.Time()) {
 			continue
 		}
 		if last, err = p.purgeUpTo(ctx, root, last); err != nil && ctx.Err() == nil {
 			r.logger.Error("purge failed", "error", err)
-			sleep(ctx, purgeRetryDelay)
+			sleep(ctx, delay)
+			delay = max(min(2*delay, time.Duration(r.settings.PurgeInterval)), purgeRetryDelay)
+		} else {
+			delay = purgeRetryDelay
 		}
 	}
 	return nil

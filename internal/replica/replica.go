@@ -88,6 +88,7 @@ type Replica struct {
 	forwarded   forwardedRequests
 	forwarder   forwarder
 	shed        shedWrites
+	reclaimer   spaceReclaimer
 
 	rosterFollower *rosterFollower
 	// signers is the set that signs the next block that this replica executes.
@@ -153,6 +154,7 @@ func New(options Options) (*Replica, error) {
 	roster.Version = membership.RosterVersion // It tells the member commands which release runs.
 	r.roster.Store(roster)
 	r.builder.replica = r
+	r.reclaimer.stateReserve, r.reclaimer.logReserve = reserveFile{r.paths.State}, reserveFile{r.paths.Log}
 	r.rosterFollower = newRosterFollower(r)
 	r.settledChangeCount = roster.GetSettledChangeCount()
 	r.leadership.Store(&leadership{replaced: make(chan struct{})})
@@ -230,6 +232,7 @@ func (r *Replica) Run(ctx context.Context) error {
 
 	for {
 		err := r.runNode(ctx)
+		r.reclaimer.isRecovering = isDiskFull(err)
 		r.isStateUnreadable = false
 		switch {
 		case ctx.Err() != nil:
@@ -257,7 +260,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		r.logger.Log(ctx, level, "replica restarts after an error", "error", err)
 		r.metrics.recoveries.Inc()
 		r.setCondition(api.Recovering, err.Error())
-		if !sleep(ctx, recoveryDelay) {
+		if !errors.Is(err, errHasRoom) && !sleep(ctx, recoveryDelay) {
 			return nil
 		}
 	}

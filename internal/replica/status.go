@@ -100,6 +100,9 @@ func (r *Replica) GetStatus() api.Status {
 			status.State, status.Reason = api.CatchingUp, fmt.Sprintf("the newest root is %s behind the log of the quorum", lag.Round(time.Millisecond))
 		}
 	}
+	for _, fault := range r.listDiskFaults() {
+		status.Reason = strings.TrimPrefix(status.Reason+"; "+fault, "; ")
+	}
 	return status
 }
 

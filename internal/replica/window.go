@@ -87,7 +87,7 @@ func newWindow(retention time.Duration, maxSupersededBytes int64) *window {
 // publish adds root, which is higher than every root in the window, and drops the old ones.
 func (w *window) publish(root *Root) {
 	roots := w.current.Load().roots
-	for len(roots) >= minWindowLength && (root.Header.Time().Sub(roots[0].Header.Time()) > w.retention ||
+	for len(roots) >= minWindowLength && (root.Header.Time().Sub(roots[0].Header.Time()) > w.retention || roots[0].Snapshot.RetainsNeededSpace() ||
 		root.Snapshot.GetSupersededBytes()-roots[0].Snapshot.GetSupersededBytes() > max(w.maxSupersededBytes, w.spareBytes)) {
 		roots = roots[1:]
 	}

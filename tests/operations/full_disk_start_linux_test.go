@@ -1,44 +1,53 @@
 package operations
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
-// The replica has an intact checkpoint, but serves no root before it has joined consensus, which has to write the log.
-func TestKnownIssueReplicaThatStartsOnAFullDiskServesNothing(t *testing.T) {
+func isFullDiskReported(status api.Status) bool {
+	return strings.Contains(status.Reason, "no space left")
+}
+
+func TestReplicaThatStartsOnAFullDiskServes(t *testing.T) {
 	t.Parallel()
-	const diskBytes = 32 << 20
-	f := startFixture(t, cluster.InitOptions{})
-	f.mustWriteProfiles(1)
-	full, stored := f.Replicas[1], filepath.Join(t.TempDir(), "stored")
-	f.requireAcknowledged(1)
-	requireNoError(t, full.Stop())
-	requireNoError(t, errors.Join(os.Rename(full.DataDirectory(), stored), os.Mkdir(full.DataDirectory(), 0o700)))
-	if err := syscall.Mount("tmpfs", full.DataDirectory(), "tmpfs", 0, "size=32m"); err != nil {
-		t.Skipf("mounting a small file system needs privileges: %v", err)
+	for name, voterCount := range map[string]int{"sole voter": 1, "four voters": 4} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, disk := startOnSmallDisk(t, cluster.InitOptions{Replicas: voterCount}, 32<<20)
+			f.mustWriteProfiles(1)
+			f.requireAcknowledged(0)
+			for range 2 {
+				disk.waitForLogReserve()
+				f.Replicas[0].Kill()
+				disk.fill()
+				requireNoError(t, f.Replicas[0].Start())
+				f.waitForStatus(0, "serves the acknowledged write", func(status api.Status) bool { return status.CertifiedHeight >= f.session.Height() })
+			}
+			f.waitForStatus(0, "serves without consensus, and reports the full disk", func(status api.Status) bool {
+				return status.CertifiedHeight > 0 && isFullDiskReported(status)
+			})
+			disk.empty()
+			f.requireAcknowledged(0)
+		})
 	}
-	t.Cleanup(func() {
-		full.Kill()
-		requireNoError(t, syscall.Unmount(full.DataDirectory(), 0))
-	})
-	requireNoError(t, os.CopyFS(full.DataDirectory(), os.DirFS(stored)))
-	fillerPath := filepath.Join(full.DataDirectory(), "filler")
-	if err := os.WriteFile(fillerPath, make([]byte, diskBytes), 0o600); !errors.Is(err, syscall.ENOSPC) {
-		t.Fatalf("filling the disk returned %v, expected ENOSPC", err)
-	}
+}
 
-	requireNoError(t, full.Start())
-	f.waitForStatus(1, "reports the full disk", func(status api.Status) bool { return strings.Contains(status.Reason, "no space left") })
-	requireRefusal(t, f.getEndpoint(1)+api.QueryPath, new(api.QueryRequest).Append(nil), api.Unavailable)
-
-	requireNoError(t, os.Remove(fillerPath))
-	f.requireAcknowledged(1)
+// A replica answers only once it has caught up, and its reserve holds less than the blocks that it has missed.
+func TestKnownIssueReplicaThatIsBehindOnAFullDiskServesNothing(t *testing.T) {
+	t.Parallel()
+	f, disk := startOnSmallDisk(t, cluster.InitOptions{}, 32<<20)
+	f.requireAcknowledged(0)
+	disk.waitForLogReserve()
+	requireNoError(t, f.Replicas[0].Stop())
+	f.putLargeProfiles(0, 3*largeProfilesPerWrite, 1)
+	disk.fill()
+	requireNoError(t, f.Replicas[0].Start())
+	f.waitForStatus(0, "has opened its state, and reports the full disk", func(status api.Status) bool { return status.DiskBytes > 0 && isFullDiskReported(status) })
+	requireRefusal(t, f.getEndpoint(0)+api.QueryPath, new(api.QueryRequest).Append(nil), api.Unavailable)
+	disk.empty()
+	f.waitUntilVoting(0)
 }

@@ -128,6 +128,9 @@ func Open(config Config) (*Node, error) {
 		compactions: make(chan compaction, 1), fetches: make(chan Fetch, fetchQueueLength),
 		stopped: make(chan struct{}), changed: make(chan struct{}),
 	}
+	if err := n.compactForSpace(); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
 	n.core, err = NewCore(CoreConfig{
 		Self: config.Self, Checkpoint: config.Checkpoint, BuildPayload: config.BuildPayload, BlockInterval: config.BlockInterval,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger, AlterTimestamp: config.AlterTimestamp,
@@ -247,16 +250,17 @@ func (n *Node) Retire(ctx context.Context) {
 }
 
 // ReportCheckpoint says that the application's state at position is durable.
-// The log is compacted up to a checkpoint that is Config.Retention older, or that the state's size allows.
+// The log is compacted up to a checkpoint that is Config.Retention older, or that the state's size or the free space demands.
 func (n *Node) ReportCheckpoint(position Position) {
 	current, tailIndex := n.log.GetBase(), uint64(0)
 	if n.config.GetStateBytes != nil {
 		// The replay of a larger log would fetch more than a whole state sync.
 		tailIndex = n.log.FindTail(max(n.config.GetStateBytes(), minRetainedBytes))
 	}
+	spaceIndex := n.findSpaceIndex()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.retention.tailIndex = tailIndex
+	n.retention.tailIndex, n.retention.spaceIndex = tailIndex, spaceIndex
 	if base, isDue := n.retention.AddCheckpoint(position, current); isDue {
 		n.requestCompaction(base, position)
 	}

@@ -26,6 +26,8 @@ type Retention struct {
 	duration time.Duration
 	// tailIndex is the entry after which the log is no larger than the state.
 	tailIndex uint64
+	// spaceIndex, unless 0, is the entry up to which the disk needs the space of the log.
+	spaceIndex uint64
 	// nextCompaction is a block timestamp.
 	nextCompaction int64
 	// checkpoints are the candidates for the next base, oldest first.
@@ -66,11 +68,11 @@ func (r *Retention) AddFetch(fetch Fetch, committed Position) {
 
 // AddCheckpoint records a durable checkpoint. It returns the base for
 // raftlog.Log.Compact, which is current if every entry must stay. It returns
-// false within getInterval after the last true, because each
+// false within getInterval after the last true, unless the disk needs the space, because each
 // compaction delays the log's writes by three syncs.
 func (r *Retention) AddCheckpoint(newest Position, current raftlog.Base) (raftlog.Base, bool) {
 	r.checkpoints = append(r.checkpoints, newest)
-	if newest.Timestamp < r.nextCompaction {
+	if newest.Timestamp < r.nextCompaction && r.spaceIndex == 0 {
 		return current, false
 	}
 	r.nextCompaction = newest.Timestamp + r.getInterval()
@@ -101,7 +103,9 @@ func (r *Retention) chooseBase(newest Position, current raftlog.Base) raftlog.Ba
 	for index, checkpoint := range slices.Backward(r.checkpoints) {
 		age := newest.Timestamp - checkpoint.Timestamp
 		isExpired := age >= r.duration.Microseconds() || age >= minRetention.Microseconds() && checkpoint.Index <= r.tailIndex
-		if age >= MaxRetention.Microseconds() || isExpired && checkpoint.Index <= held {
+		// It is the first candidate from spaceIndex on, or else the newest.
+		needsSpace := r.spaceIndex != 0 && (index == 0 || r.checkpoints[index-1].Index < r.spaceIndex)
+		if needsSpace || age >= MaxRetention.Microseconds() || isExpired && checkpoint.Index <= held {
 			r.checkpoints = r.checkpoints[index+1:]
 			return checkpoint.toBase()
 		}

@@ -79,6 +79,30 @@ func (s *State) FindTree(name string) Tree {
 	return s.Trees[index]
 }
 
+// EstimateRewrites returns, for each segment with records of partitions, about the size that Writer.WritePiece writes once that is
+// obsolete. One short record can cost its partition the consolidation of its whole chain, or a new first record.
+func (s *State) EstimateRewrites() map[uint32]int64 {
+	rewriteBytes := map[uint32]int64{}
+	for _, tree := range s.Trees {
+		for _, partition := range tree.Partitions {
+			firstBytes, laterBytes := partition.Records[0].GetLength(), 0
+			for _, location := range partition.Records[1:] {
+				laterBytes += location.GetLength()
+			}
+			for index, location := range partition.Records {
+				number := location.GetSegment()
+				if slices.ContainsFunc(partition.Records[:index], func(earlier segment.Location) bool { return earlier.GetSegment() == number }) {
+					continue
+				}
+				if rewriteBytes[number] += int64(laterBytes); index == 0 || partition.changeBytes+laterBytes >= firstBytes {
+					rewriteBytes[number] += int64(firstBytes)
+				}
+			}
+		}
+	}
+	return rewriteBytes
+}
+
 // MeasureSegments has a key for each segment that s needs. Its value is the size of the partitions' own records in it.
 func (s *State) MeasureSegments() map[uint32]int64 {
 	recordBytes := map[uint32]int64{}

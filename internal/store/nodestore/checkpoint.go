@@ -18,9 +18,9 @@ import (
 )
 
 // NeedsCheckpoint reports whether much disk space, a damaged segment or a purge waits for a checkpoint, or whether an
-// eviction cannot write, which Checkpoint then reports.
+// eviction cannot write, which Checkpoint then reports. It is also true while IsShortOfSpace is.
 func (s *Store) NeedsCheckpoint() bool {
-	return s.cleaner.needsCheckpoint() || s.evictor.isBlocked.Load()
+	return s.cleaner.needsCheckpoint() || s.evictor.isBlocked.Load() || s.IsShortOfSpace()
 }
 
 // Checkpoint stores snapshot and metadata atomically and durably. It may run beside later batches.
@@ -54,20 +54,26 @@ func (s *Store) checkpointLocked(snapshot *Snapshot, metadata []byte) error {
 		return s.partial.commitCheckpoint(s.segments, c.state)
 	}
 	needed := c.state.MeasureSegments()
-	removed := slices.DeleteFunc(c.emptySegments, func(number uint32) bool {
-		_, isNeeded := needed[number]
+	removed := slices.DeleteFunc(c.emptySegments, func(info segment.Info) bool {
+		_, isNeeded := needed[info.Number]
 		return isNeeded
 	})
-	if err := s.segments.Commit(c.state.Encode(), removed); err != nil {
+	removedNumbers := make([]uint32, len(removed))
+	for index, info := range removed {
+		removedNumbers[index] = info.Number
+	}
+	if err := s.segments.Commit(c.state.Encode(), removedNumbers); err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
 	s.savedVersion = snapshot.version
 	s.saved.Store(c.state)
-	s.space.recordCheckpoint(needed, removed)
+	s.space.recordCheckpoint(needed, c.state.EstimateRewrites(), removed)
 	if isRequested {
 		s.cleaner.request.CompareAndSwap(request, nil)
 	}
 	s.cleaner.waitingBytes.Store(0)
+	s.disk.rewriteBytes.Store(0)
+	s.MeasureFreeSpace()
 	s.cleaner.isDamageWaiting.Store(false)
 	s.cleaner.wake.Send()
 	return nil
@@ -82,7 +88,7 @@ type checkpoint struct {
 	visitLocation func(segment.Location)
 	// emptySegments has the segments to which no stub of snapshot or of a later one refers. isObsolete has those of them
 	// that are worth rewriting the partitions that need them.
-	emptySegments []uint32
+	emptySegments []segment.Info
 	isObsolete    []bool
 
 	// mutex guards savedLeaves, which has the new records that are not given to their stubs yet, and savedBytes, their size.
@@ -143,7 +149,7 @@ func (c *checkpoint) listSavedPartitions(tree *treeState) []*indexlog.Partition 
 func (c *checkpoint) listEmptySegments() {
 	for _, state := range c.store.listSettledSegments() {
 		if state.leafBytes == 0 && state.version <= c.snapshot.version {
-			c.emptySegments = append(c.emptySegments, state.Number)
+			c.emptySegments = append(c.emptySegments, state.Info)
 			// The numbers ascend.
 			c.isObsolete = append(c.isObsolete, make([]bool, int(state.Number)-len(c.isObsolete))...)
 			c.isObsolete = append(c.isObsolete, state.awaitsCheckpoint())

@@ -30,8 +30,6 @@ type cleaner struct {
 	// isDamageWaiting means that one of those is damaged.
 	isDamageWaiting atomic.Bool
 	cleanedBytes    atomic.Int64
-	// freeBytes is the free space of the file system when the cleaner last looked for garbage, less the unsaved leaves.
-	freeBytes atomic.Int64
 	// sweptCount is the number of stubs that all sweeps have passed.
 	sweptCount atomic.Int64
 	// throttle is nil between passes.
@@ -53,13 +51,15 @@ const minGarbageRatio = 0.05
 func (c *cleaner) getMinGarbageBytes() int64 { return min(c.store.cache.limitBytes/2, 1<<30) }
 
 // getPassBytes bounds the records that one pass copies, which exist twice until a checkpoint, and the segments that wait for that.
-func (c *cleaner) getPassBytes() int64 {
-	return c.limitByFreeSpace(max(c.store.segments.GetStatistics().DiskBytes/32, c.getMinGarbageBytes()))
+func (c *cleaner) getPassBytes() int64 { return c.limitByFreeSpace(c.getMaxPassBytes()) }
+
+func (c *cleaner) getMaxPassBytes() int64 {
+	return max(c.store.segments.GetStatistics().DiskBytes/32, c.getMinGarbageBytes())
 }
 
 // limitByFreeSpace lowers byteCount to a quarter of the free space, but not below one segment.
 func (c *cleaner) limitByFreeSpace(byteCount int64) int64 {
-	return min(byteCount, max(c.freeBytes.Load()/4, c.store.segments.GetSegmentBytes()))
+	return min(byteCount, max(c.store.getFreeBytes()/4, c.store.segments.GetSegmentBytes()))
 }
 
 func (c *cleaner) needsCheckpoint() bool {
@@ -82,7 +82,9 @@ func (c *cleaner) wakeIfDue() {
 func (c *cleaner) run(ctx context.Context) {
 	for {
 		var retry <-chan time.Time
-		if c.releaseExpired() {
+		if hasRemaining := c.releaseExpired(); hasRemaining && c.store.recycler.firstVersion.Load() < c.store.disk.minVersion.Load() {
+			retry = time.After(retryDelay / 20) // The disk needs their space.
+		} else if hasRemaining {
 			retry = time.After(retryDelay)
 		}
 		select {
@@ -109,42 +111,50 @@ func (c *cleaner) releaseExpired() (hasRemaining bool) {
 		return true
 	}
 	defer c.runLock.Release(1)
+	return c.releaseExpiredLocked()
+}
+
+func (c *cleaner) releaseExpiredLocked() (hasRemaining bool) {
 	expired, hasRemaining := c.store.space.takeExpired(c.store.recycler.firstVersion.Load())
 	for _, number := range expired {
 		c.store.segments.Release(number)
+		c.wake.Send() // A pass may wait for this space.
 	}
 	return c.store.erased.dropExpired(c.store.recycler.firstVersion.Load()) > 0 || hasRemaining
 }
 
-// listCandidates returns the sealed segments that need more than a checkpoint to be removed, and updates waitingBytes and isDamageWaiting.
+// listCandidates returns the sealed segments that need more than a checkpoint to be removed, and updates waitingBytes, isDamageWaiting
+// and diskSpace.rewriteBytes.
 func (c *cleaner) listCandidates() []segmentState {
-	var waitingBytes int64
+	var waitingBytes, rewriteBytes int64
 	isDamageWaiting := false
 	candidates := slices.DeleteFunc(c.store.space.describeSegments(c.store.segments.ListSealed()), func(state segmentState) bool {
 		if state.awaitsCheckpoint() {
 			waitingBytes += state.ByteCount
+			rewriteBytes += state.getCopyBytes()
 			isDamageWaiting = isDamageWaiting || state.isDamaged
 		}
 		return state.awaitsCheckpoint()
 	})
 	c.waitingBytes.Store(waitingBytes)
+	c.store.disk.rewriteBytes.Store(rewriteBytes)
 	c.isDamageWaiting.Store(isDamageWaiting)
 	return candidates
 }
 
-// measureCoarseScales sets the missing coarseScale of those of candidates that need one. The caller holds runLock.
-func (c *cleaner) measureCoarseScales(ctx context.Context, candidates []segmentState) (err error) {
+// measureCoarseRecords sets the field coarse of those of candidates that need it. The caller holds runLock.
+func (c *cleaner) measureCoarseRecords(ctx context.Context, candidates []segmentState) (err error) {
 	for index := 0; index < len(candidates) && err == nil; index++ {
 		state := &candidates[index]
-		if state.coarseBytes == 0 || state.coarseScale != 0 || state.isDamaged {
+		if state.coarseBytes == 0 || state.coarse.Scale != 0 || state.isDamaged {
 			continue
 		}
-		if state.coarseScale, err = c.store.segments.MeasureCoarseScale(state.Number); errors.Is(err, engine.ErrCorrupt) {
+		if state.coarse, err = c.store.segments.MeasureCoarseRecords(state.Number); errors.Is(err, engine.ErrCorrupt) {
 			c.store.repairer.reportDamage(state.Number, err)
 			err = nil
 		}
 		if err = cmp.Or(err, ctx.Err()); err == nil {
-			c.store.space.setCoarseScale(state.Number, state.coarseScale)
+			c.store.space.setCoarseRecords(state.Number, state.coarse)
 		}
 	}
 	return err
@@ -157,9 +167,13 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		return err
 	}
 	defer c.runLock.Release(1)
-	c.freeBytes.Store(max(c.store.segments.MeasureFreeBytes()-c.store.space.unsavedBytes.Load(), 0))
+	return c.removeGarbageLocked(ctx, ratio, minBytes)
+}
+
+func (c *cleaner) removeGarbageLocked(ctx context.Context, ratio float64, minBytes int64) error {
 	candidates := c.listCandidates()
-	if err := c.measureCoarseScales(ctx, candidates); err != nil {
+	c.store.MeasureFreeSpace()
+	if err := c.measureCoarseRecords(ctx, candidates); err != nil {
 		return err
 	}
 	var liveBytes, deadBytes int64
@@ -167,10 +181,8 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		liveBytes += candidate.getLiveBytes()
 		deadBytes += candidate.getDeadBytes()
 	}
-	// These segments need no more cleaning, but occupy the disk until a checkpoint has removed them and their readers have ended.
-	pendingBytes := c.waitingBytes.Load() + c.store.segments.MeasureAllRemoved()
 	// Garbage may take half of the space that the live records leave, so the throttle keeps a quarter of that free.
-	roomBytes := max(c.freeBytes.Load()/2+(pendingBytes+deadBytes)/2, int64(minGarbageRatio*float64(liveBytes)))
+	roomBytes := max(c.store.getFreeBytes()/2+(c.measurePendingBytes()+deadBytes)/2, int64(minGarbageRatio*float64(liveBytes)))
 	allowedBytes := min(max(int64(ratio*float64(liveBytes)), minBytes), roomBytes)
 	// Until that checkpoint, another pass would only add to the files.
 	if deadBytes <= allowedBytes || c.hasMuchWaiting() {
@@ -181,8 +193,7 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 		return float64(state.AgeBytes+1) * float64(state.getDeadBytes()) / float64(state.getLiveBytes()+1)
 	}
 	slices.SortFunc(candidates, func(a, b segmentState) int { return cmp.Compare(getBenefit(b), getBenefit(a)) })
-	// Invariant: a pass leaves free at least half of freeBytes plus pendingBytes, for checkpoints and the log.
-	if candidates = limitLiveBytes(candidates, (c.freeBytes.Load()-pendingBytes)/2); len(candidates) == 0 {
+	if candidates = c.limitCopies(candidates); len(candidates) == 0 {
 		return nil
 	}
 	// Going further spreads the cost of the sweep.
@@ -193,13 +204,21 @@ func (c *cleaner) removeGarbage(ctx context.Context, ratio float64, minBytes int
 	return c.cleanSegments(ctx, selected)
 }
 
-// limitLiveBytes returns candidates in order, without each one that would bring the sum of their live bytes above maxBytes.
-func limitLiveBytes(candidates []segmentState, maxBytes int64) []segmentState {
-	accepted := candidates[:0]
+// measurePendingBytes returns the size of the segments that need no more cleaning. They occupy the disk until a checkpoint has
+// removed them and their readers have ended.
+func (c *cleaner) measurePendingBytes() int64 {
+	return c.waitingBytes.Load() + c.store.segments.MeasureAllRemoved()
+}
+
+// limitCopies returns candidates in order, without each one whose copies would not fit beside those of the earlier ones.
+//
+// Invariant: the copies leave free at least half of the free and the pending space, for checkpoints and the log.
+func (c *cleaner) limitCopies(candidates []segmentState) []segmentState {
+	accepted, maxBytes := candidates[:0], (c.store.getFreeBytes()-c.measurePendingBytes())/2
 	for _, candidate := range candidates {
-		if liveBytes := candidate.getLiveBytes(); liveBytes <= maxBytes {
+		if copyBytes := candidate.getCopyBytes(); copyBytes <= maxBytes {
 			accepted = append(accepted, candidate)
-			maxBytes -= liveBytes
+			maxBytes -= copyBytes
 		}
 	}
 	return accepted

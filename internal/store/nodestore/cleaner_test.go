@@ -128,12 +128,17 @@ type smallFS struct {
 	vfs.FS
 	store      atomic.Pointer[Store]
 	totalBytes int64
+	// hasOverflowed means that a reading of the free space has found none.
+	hasOverflowed atomic.Bool
 }
 
 func (f *smallFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	var usedBytes int64
 	if store := f.store.Load(); store != nil {
 		usedBytes = store.GetStatistics().DiskBytes
+	}
+	if usedBytes > f.totalBytes {
+		f.hasOverflowed.Store(true)
 	}
 	return vfs.DiskUsage{TotalBytes: uint64(f.totalBytes), AvailBytes: uint64(max(f.totalBytes-usedBytes, 0))}, nil
 }
@@ -215,9 +220,8 @@ func TestCleanerLeavesFreeSpaceWhileRemovedSegmentsStayOpen(t *testing.T) {
 	}
 }
 
-// TestKnownIssueCheckpointCopiesMoreThanACleanedIndexSegmentHolds passes while the cleaner underestimates the copies for a segment of
-// the index. A pass may select live bytes of a quarter of the free space, so a factor above 4 can fill the disk.
-func TestKnownIssueCheckpointCopiesMoreThanACleanedIndexSegmentHolds(t *testing.T) {
+// One short record of the index in a cleaned segment costs its partition the consolidation of the whole chain.
+func TestCleanerCountsWhatACheckpointRewritesForAnIndexSegment(t *testing.T) {
 	const count, valueBytes = 100_000, 24
 	g := newGenerator(1)
 	store := openRandomValues(t, engine.Options{FS: vfs.NewMem()}, count, valueBytes)
@@ -233,15 +237,38 @@ func TestKnownIssueCheckpointCopiesMoreThanACleanedIndexSegmentHolds(t *testing.
 	selected := slices.DeleteFunc(store.cleaner.listCandidates(), func(state segmentState) bool {
 		return state.leafBytes > 0 || slices.ContainsFunc(previous, func(old segmentState) bool { return old.Number == state.Number })
 	})
-	var liveBytes int64
+	var liveBytes, copyBytes int64
 	for _, state := range selected {
 		liveBytes += state.getLiveBytes()
+		copyBytes += state.getCopyBytes()
+	}
+	store.disk.availableBytes.Store(5 * liveBytes)
+	if accepted := store.cleaner.limitCopies(slices.Clone(selected)); len(accepted) == len(selected) {
+		t.Errorf("all %d segments fit in 5 times their %d live bytes, expected their partitions to exceed that", len(selected), liveBytes)
 	}
 	requireNoError(t, store.cleaner.cleanSegments(t.Context(), selected))
 	startBytes := store.GetStatistics().WrittenBytes
 	requireNoError(t, store.Checkpoint(store.Latest(), nil))
-	writtenBytes := store.GetStatistics().WrittenBytes - startBytes
-	if t.Logf("the checkpoint wrote %d bytes for %d live ones", writtenBytes, liveBytes); liveBytes == 0 || writtenBytes <= 4*liveBytes {
-		t.Error("expected a factor above 4; if the cleaner now counts those bytes, remove this test and the known issue")
+	// The cleaner leaves twice its estimate free.
+	if writtenBytes := store.GetStatistics().WrittenBytes - startBytes; writtenBytes > 2*copyBytes || copyBytes > 2*writtenBytes {
+		t.Errorf("the checkpoint wrote %d bytes for %d live ones, expected within a factor of 2 of the estimate %d", writtenBytes, liveBytes, copyBytes)
+	}
+}
+
+// A stripe holds only one record of 510 KB, so its parity takes twice the usual share.
+func TestCleanerTakesNoParityForGarbage(t *testing.T) {
+	for _, valueBytes := range []int{45_000, 340_000, 510_000, 700_000} {
+		store := openRandomValues(t, engine.Options{FS: vfs.NewMem(), SegmentBytes: 4 << 20}, (16<<20)/valueBytes, valueBytes)
+		stopWorkers(store)
+		candidates := store.cleaner.listCandidates()
+		requireNoError(t, store.cleaner.measureCoarseRecords(t.Context(), candidates))
+		var liveBytes, deadBytes int64
+		for _, state := range candidates {
+			liveBytes += state.getLiveBytes()
+			deadBytes += state.getDeadBytes()
+		}
+		if deadBytes > liveBytes/50 {
+			t.Errorf("values of %d bytes have %d dead bytes and %d live ones, expected at most 2%% in a new store", valueBytes, deadBytes, liveBytes)
+		}
 	}
 }

@@ -72,8 +72,10 @@ func (s *Store) zeroRecords(ctx context.Context, records []segment.Record, lastV
 	s.cleaner.wake.Send() // It calls dropExpired.
 	s.zeroedBytes.Add(countRecordBytes(records))
 	err := s.segments.ZeroRecords(records)
-	if errors.Is(err, engine.ErrCorrupt) || diskread.IsMediaError(err) { // The next purge then finds the segment removed.
+	if isDamage(err) { // The next purge then finds the segment removed.
 		s.repairer.reportDamage(records[0].Location.GetSegment(), err)
 	}
 	return err
 }
+
+func isDamage(err error) bool { return errors.Is(err, engine.ErrCorrupt) || diskread.IsMediaError(err) }

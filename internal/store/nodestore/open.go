@@ -48,7 +48,7 @@ func openPartitions(ctx context.Context, directory string, options engine.Option
 	s.recycler.cache = &s.cache
 	s.evictor.initialize(s)
 	s.cleaner = cleaner{store: s, wake: engine.NewSignal(), runLock: semaphore.NewWeighted(1), purgeLock: semaphore.NewWeighted(1)}
-	s.cleaner.freeBytes.Store(segments.MeasureFreeBytes())
+	s.MeasureFreeSpace()
 	s.merger.store = s
 	s.repairer.store, s.repairer.wake = s, engine.NewSignal()
 	s.background, s.stopBackground = context.WithCancel(context.Background())
@@ -114,7 +114,7 @@ func (s *Store) loadIndex() error {
 	}
 	s.latest.Store(newSnapshot(s, trees))
 	s.saved.Store(state)
-	s.space.recordCheckpoint(state.MeasureSegments(), nil)
+	s.space.recordCheckpoint(state.MeasureSegments(), state.EstimateRewrites(), nil)
 	s.cache.isComplete.Store(len(trees) == 0)
 	return nil
 }

@@ -1,6 +1,7 @@
 package nodestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,9 @@ type checkpointRequest struct {
 // Purge removes from disk the entries of scope that the last checkpoint no longer holds. It needs further checkpoints, for which it
 // waits if there are commits; see NeedsCheckpoint. It also waits until the views that are open at its last checkpoint are closed.
 //
+// Damage that nothing repairs keeps only the entries in a lost leaf, or in a stripe or segment whose parity or footer is lost too. Purge then
+// erases all others, and returns that error.
+//
 // It writes the leaves that still have such an entry in their records, and the whole index, whose deltas and labels may have
 // copies too. Keys would not find those leaves: an overwritten entry, such as a former pin, may hold a copy of a deleted document.
 func (s *Store) Purge(ctx context.Context, scope engine.PurgeScope) error {
@@ -40,7 +44,7 @@ func (s *Store) Purge(ctx context.Context, scope engine.PurgeScope) error {
 		return err
 	}
 	defer s.cleaner.purgeLock.Release(1)
-	p := purge{store: s, cleaner: &s.cleaner}
+	p := purge{store: s, cleaner: &s.cleaner, isUnmovable: map[uint32]bool{}}
 	if err := p.run(ctx, scope); err != nil {
 		return fmt.Errorf("purge: %w", err)
 	}
@@ -55,8 +59,12 @@ type purge struct {
 	store        *Store
 	cleaner      *cleaner
 	fingerprints []segment.Fingerprint
-	// deadRecords has, segment by segment, the records to zero.
+	// deadRecords has the records to zero, in lists of one segment each.
 	deadRecords [][]segment.Record
+	// isUnmovable has the segments that cannot be removed, because they have a leaf that is lost.
+	isUnmovable map[uint32]bool
+	// damage is the first error that has left a matching record on disk.
+	damage error
 }
 
 func (p *purge) run(ctx context.Context, scope engine.PurgeScope) error {
@@ -65,8 +73,8 @@ func (p *purge) run(ctx context.Context, scope engine.PurgeScope) error {
 	err := p.markSegments(ctx, tags)
 	// Between the passes the cleaner works as usual, because a purge of whole trees can take hours.
 	for isFinished := false; !isFinished && err == nil; {
-		if isFinished, err = p.runPass(ctx); err == nil && p.cleaner.hasMuchWaiting() {
-			err = p.cleaner.waitForCheckpoint(ctx, nil)
+		if isFinished, err = p.runPass(ctx); err == nil {
+			err = p.waitForSpace(ctx)
 		}
 	}
 	if err == nil {
@@ -84,11 +92,28 @@ func (p *purge) run(ctx context.Context, scope engine.PurgeScope) error {
 		}
 	}
 	for _, records := range p.deadRecords {
-		if err := p.store.zeroRecords(ctx, records, lastVersion); err != nil {
+		if err := p.store.zeroRecords(ctx, records, lastVersion); isDamage(err) {
+			p.damage = cmp.Or(p.damage, err)
+		} else if err != nil {
 			return err
 		}
 	}
-	return p.store.segments.SyncRemovals()
+	return cmp.Or(p.store.segments.SyncRemovals(), p.damage)
+}
+
+// waitForSpace returns once the segments that earlier passes have emptied leave room for the copies of another.
+func (p *purge) waitForSpace(ctx context.Context) error {
+	for s, c := p.store, p.cleaner; ctx.Err() == nil; engine.Sleep(ctx, purgePollInterval) {
+		if s.MeasureFreeSpace(); c.hasMuchWaiting() {
+			if err := c.waitForCheckpoint(ctx, nil); err != nil {
+				return err
+			}
+		}
+		if s.MeasureRemovedBytes() <= s.getFreeBytes()/2 {
+			return nil
+		}
+	}
+	return ctx.Err()
 }
 
 // markSegments seals all segments, and marks those that have one of tags for the search. A later record has no bytes of an entry that
@@ -125,8 +150,8 @@ func (p *purge) runPass(ctx context.Context) (isFinished bool, err error) {
 	defer c.runLock.Release(1)
 	defer c.listCandidates() // It updates waitingBytes.
 	marked := slices.DeleteFunc(c.listCandidates(), func(state segmentState) bool { return !state.needsSearch || state.leafBytes == 0 })
-	if selected := slices.DeleteFunc(slices.Clone(marked), func(state segmentState) bool { return !state.isSelected }); len(selected) > 0 {
-		return false, c.cleanSegments(ctx, c.takePass(selected, math.MaxInt64))
+	if selected := slices.DeleteFunc(slices.Clone(marked), func(state segmentState) bool { return !state.isSelected || p.isUnmovable[state.Number] }); len(selected) > 0 {
+		return false, p.cleanSegments(ctx, selected)
 	}
 	if len(marked) == 0 {
 		return true, nil
@@ -152,6 +177,27 @@ func (p *purge) runPass(ctx context.Context) (isFinished bool, err error) {
 	return false, nil
 }
 
+// cleanSegments makes one pass over the first of selected whose copies fit on the disk.
+func (p *purge) cleanSegments(ctx context.Context, selected []segmentState) error {
+	s, c := p.store, p.cleaner
+	s.MeasureFreeSpace()
+	first := selected[0]
+	if selected = c.limitCopies(selected); len(selected) == 0 {
+		return fmt.Errorf("%w: %d bytes are free, expected twice the %d live ones of segment %d", engine.ErrDiskFull, s.getFreeBytes(), first.getCopyBytes(), first.Number)
+	}
+	selected = c.takePass(selected, math.MaxInt64)
+	err := c.cleanSegments(ctx, selected)
+	if !errors.Is(err, engine.ErrUnrepaired) {
+		return err
+	}
+	for _, state := range selected {
+		if usage := s.space.describeSegments([]segment.Info{state.Info})[0]; usage.isDamaged && usage.leafBytes > 0 {
+			p.isUnmovable[state.Number], err = true, nil
+		}
+	}
+	return err
+}
+
 // segmentMatches has the records of a segment that have a fingerprint of the purge.
 type segmentMatches struct {
 	segment.Info
@@ -169,7 +215,7 @@ func (p *purge) searchSegments(marked []segmentState) (matches []segmentMatches,
 			s.repairer.reportDamage(marked[0].Number, err)
 			fallthrough
 		case errors.Is(err, segment.ErrMustRemove):
-			s.space.selectSegments(marked[:1])
+			p.removeSegment(marked[0], err)
 		case err != nil:
 			return nil, err
 		default:
@@ -180,6 +226,16 @@ func (p *purge) searchSegments(marked []segmentState) (matches []segmentMatches,
 	return matches, nil
 }
 
+// removeSegment selects a segment whose records cannot be zeroed because of cause, or gives up on it if it is unmovable.
+func (p *purge) removeSegment(state segmentState, cause error) {
+	if !p.isUnmovable[state.Number] {
+		p.store.space.selectSegments([]segmentState{state})
+		return
+	}
+	p.store.space.setNeedsSearch(state.Number, false)
+	p.damage = cmp.Or(p.damage, fmt.Errorf("segment %d has a lost leaf: %w", state.Number, cause))
+}
+
 func countRecordBytes(records []segment.Record) (byteCount int64) {
 	for _, record := range records {
 		byteCount += int64(record.Location.GetLength())
@@ -188,8 +244,9 @@ func countRecordBytes(records []segment.Record) (byteCount int64) {
 }
 
 // rewriteLeaves sweeps the trees that have one of tags until no stub refers to a location in isDirty. It removes from isDirty the
-// records whose entries are all still in their leaves, and gives the other leaves new ones.
+// records whose entries are all still in their leaves, and gives the other leaves new ones. It also removes the records of lost leaves.
 func (p *purge) rewriteLeaves(ctx context.Context, tags uint64, isDirty map[segment.Location]bool) error {
+	hasLostLeaf := false
 	for needsSweep := len(isDirty) > 0; needsSweep; {
 		needsSweep = false
 		if err := p.cleaner.runSweep(ctx, tags, func(stub *node.Stub) bool {
@@ -197,13 +254,15 @@ func (p *purge) rewriteLeaves(ctx context.Context, tags uint64, isDirty map[segm
 			if !isDirty[location] {
 				return false
 			}
-			if leaf.HasOnlyInsertions(stub.GetDelta()) {
+			if leaf.HasOnlyInsertions(stub.GetDelta()) || hasLostLeaf && p.store.space.isDamaged(location.GetSegment()) {
 				delete(isDirty, location)
 				return false
 			}
 			needsSweep = true // A commit may pass the record on to a successor meanwhile.
 			return true
-		}); err != nil {
+		}); errors.Is(err, engine.ErrUnrepaired) {
+			hasLostLeaf, p.damage = true, cmp.Or(p.damage, err)
+		} else if err != nil {
 			return err
 		}
 	}
@@ -213,12 +272,14 @@ func (p *purge) rewriteLeaves(ctx context.Context, tags uint64, isDirty map[segm
 // planErasure decides how the dead records of a searched segment leave the disk.
 func (p *purge) planErasure(searched segment.Info, dead []segment.Record) {
 	s := p.store
-	states := s.space.describeSegments([]segment.Info{searched})
-	if len(dead) > 0 && (!dead[0].CanBeZeroed() || states[0].leafBytes <= maxCopyFactor*countRecordBytes(dead)) {
-		s.space.selectSegments(states)
+	state, isUnmovable := s.space.describeSegments([]segment.Info{searched})[0], p.isUnmovable[searched.Number]
+	if len(dead) > 0 && (!dead[0].CanBeZeroed() || !isUnmovable && (state.isDamaged || state.leafBytes <= maxCopyFactor*countRecordBytes(dead))) {
+		p.removeSegment(state, segment.ErrMustRemove)
 		return
 	}
-	if s.space.setNeedsSearch(searched.Number, false); len(dead) > 0 {
+	if s.space.setNeedsSearch(searched.Number, false); isUnmovable {
+		p.deadRecords = append(p.deadRecords, segment.SplitByStripe(slices.Clone(dead))...) // A damaged stripe fails only its own list.
+	} else if len(dead) > 0 {
 		p.deadRecords = append(p.deadRecords, slices.Clone(dead))
 	}
 }
@@ -226,6 +287,10 @@ func (p *purge) planErasure(searched segment.Info, dead []segment.Record) {
 // replaceIndex waits for a checkpoint that writes every partition whole, and so removes all sealed segments without leaves. An unchanged
 // partition would otherwise keep its old deltas, and the old locations of leaves that have moved.
 func (p *purge) replaceIndex(ctx context.Context) error {
+	// Every checkpoint fails while the request is open, unless the index fits.
+	if p.store.MeasureFreeSpace(); p.store.getFreeBytes() < p.store.measureIndexBytes() {
+		return fmt.Errorf("%w: %d bytes are free, expected the %d of the index", engine.ErrDiskFull, p.store.getFreeBytes(), p.store.measureIndexBytes())
+	}
 	isDead := map[segment.Location]bool{}
 	for _, records := range p.deadRecords {
 		release := p.store.segments.RetainSegment(records[0])

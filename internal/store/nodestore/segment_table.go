@@ -29,9 +29,13 @@ type segmentTable struct {
 type segmentUsage struct {
 	// leafBytes is the size of the records of the latest trees' stubs, and indexBytes that of the last checkpoint's partitions.
 	leafBytes, indexBytes int64
-	// coarseBytes is the part of leafBytes with coarse locations. coarseScale is segment.Set.MeasureCoarseScale, or 0 until it is measured.
+	// rewriteBytes is what a checkpoint writes in place of indexBytes; see indexlog.State.EstimateRewrites.
+	rewriteBytes int64
+	// removedBytes is the size of the segment once isRemoved is set.
+	removedBytes int64
+	// coarseBytes is the part of leafBytes with coarse locations. coarse describes those records, and is zero until they are measured.
 	coarseBytes int64
-	coarseScale float64
+	coarse      segment.CoarseRecords
 	// version is that of the last snapshot whose readers may hold a location in the segment, once leafBytes is 0.
 	version uint32
 	// isSelected asks the cleaner to rewrite the segment's leaves, and the next checkpoint its partitions.
@@ -51,10 +55,18 @@ type segmentState struct {
 	segmentUsage
 }
 
-// getLiveBytes corrects and bounds the sum, because a location has only an upper bound of its record's length.
+// getLeafBytes corrects leafBytes, because a location has only an upper bound of its record's length.
+func (s *segmentState) getLeafBytes() int64 {
+	return s.leafBytes - int64(float64(s.coarseBytes)*(1-cmp.Or(s.coarse.Scale, 1)))
+}
+
 func (s *segmentState) getLiveBytes() int64 {
-	roundingBytes := int64(float64(s.coarseBytes) * (1 - cmp.Or(s.coarseScale, 1)))
-	return min(s.AddParity(s.leafBytes-roundingBytes+s.indexBytes), s.ByteCount)
+	return min(s.AddParity(s.getLeafBytes()+s.indexBytes, s.coarse.MeanBytes), s.ByteCount)
+}
+
+// getCopyBytes returns the size that the cleaner and the next checkpoint write to empty the segment.
+func (s *segmentState) getCopyBytes() int64 {
+	return s.getLiveBytes() + segment.AddIndexParity(s.rewriteBytes-s.indexBytes)
 }
 
 func (s *segmentState) getDeadBytes() int64 { return s.ByteCount - s.getLiveBytes() }
@@ -162,10 +174,10 @@ func (t *segmentTable) selectSegments(segments []segmentState) {
 	}
 }
 
-func (t *segmentTable) setCoarseScale(number uint32, scale float64) {
+func (t *segmentTable) setCoarseRecords(number uint32, coarse segment.CoarseRecords) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.getUsageLocked(number).coarseScale = scale
+	t.getUsageLocked(number).coarse = coarse
 }
 
 func (t *segmentTable) setNeedsSearch(number uint32, needsSearch bool) {
@@ -218,19 +230,34 @@ func (t *segmentTable) listDamaged() (numbers []uint32) {
 	return numbers
 }
 
-// recordCheckpoint takes the result of indexlog.State.MeasureSegments, and the segments that the checkpoint has removed.
-func (t *segmentTable) recordCheckpoint(indexBytes map[uint32]int64, removed []uint32) {
+// recordCheckpoint takes the results of indexlog.State.MeasureSegments and EstimateRewrites, and the segments that the checkpoint has removed.
+func (t *segmentTable) recordCheckpoint(indexBytes, rewriteBytes map[uint32]int64, removed []segment.Info) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for number := range t.usages {
-		t.usages[number].indexBytes = 0
+		t.usages[number].indexBytes, t.usages[number].rewriteBytes = 0, 0
 	}
 	for number, byteCount := range indexBytes {
-		t.getUsageLocked(number).indexBytes = byteCount
+		usage := t.getUsageLocked(number)
+		usage.indexBytes, usage.rewriteBytes = byteCount, rewriteBytes[number]
 	}
-	for _, number := range removed {
-		t.getUsageLocked(number).isRemoved = true
+	for _, info := range removed {
+		usage := t.getUsageLocked(info.Number)
+		usage.isRemoved, usage.removedBytes = true, info.ByteCount
 	}
+}
+
+// measureRemoved returns the size of the removed segments that snapshots keep open, and the version of the last such snapshot.
+func (t *segmentTable) measureRemoved() (byteCount int64, lastVersion uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for number := range t.usages {
+		if usage := &t.usages[number]; usage.isRemoved {
+			byteCount += usage.removedBytes
+			lastVersion = max(lastVersion, usage.version)
+		}
+	}
+	return byteCount, lastVersion
 }
 
 // takeExpired forgets and returns the removed segments that no snapshot from firstVersion on can read, and reports whether others remain.

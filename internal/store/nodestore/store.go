@@ -65,6 +65,7 @@ type Store struct {
 	cache         cache
 	recycler      recycler
 	space         segmentTable
+	disk          diskSpace
 	evictor       evictor
 	cleaner       cleaner
 	merger        leafMerger
@@ -132,9 +133,6 @@ func (s *Store) pinLatest() (*Snapshot, *engine.Pin, error) {
 
 // Metadata returns the metadata of the last checkpoint, or nil if there is none. It is read-only.
 func (s *Store) Metadata() []byte { return s.saved.Load().Metadata }
-
-// MeasureRemovedBytes returns the size of the files that only old snapshots and views keep on disk. Close frees them.
-func (s *Store) MeasureRemovedBytes() int64 { return s.segments.MeasureAllRemoved() }
 
 // GetStatistics returns the current statistics.
 func (s *Store) GetStatistics() engine.Statistics {

@@ -138,3 +138,63 @@ func TestPurgeIgnoresDeadRecordsOfARemovedSegment(t *testing.T) {
 	requireNoError(t, errors.Join(p.replaceIndex(t.Context()), f.zeroRecords(t.Context(), records, f.Latest().version)))
 	checkScans(t, f.Latest(), f.expected)
 }
+
+// TestPurgeErasesBesideALostLeaf destroys one leaf with the parity of its segment, or only with that of its stripe. No peer has a copy.
+func TestPurgeErasesBesideALostLeaf(t *testing.T) {
+	t.Parallel()
+	const entryCount, otherSegmentNumber = 40_000, 39_000
+	for name, test := range map[string]struct {
+		// secretNumber is that of the entry that is purged beside otherSegmentNumber, and entry 0 is in the lost leaf.
+		secretNumber int
+		isErased     bool
+	}{
+		"another segment":           {38_000, true},
+		"another stripe":            {12_000, true},
+		"the stripe without parity": {100, false},
+		"the lost leaf":             {0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := engine.Options{FS: vfs.NewMem(), SegmentBytes: 3 << 20}
+			f := newDocumentFixture(t, options, 0, true)
+			for start := 0; start < entryCount; start += 2000 { // In key order, and with one stripe each.
+				documents := map[int][]byte{}
+				for number := range 2000 {
+					documents[start+number] = f.drawDocument()
+				}
+				f.save(documents)
+			}
+			secret, other := f.getDocument(test.secretNumber), f.getDocument(otherSegmentNumber)
+			f.save(map[int][]byte{test.secretNumber: f.drawDocument()[:documentIDBytes], otherSegmentNumber: f.drawDocument()[:documentIDBytes]})
+			requireNoError(t, f.segments.Seal())
+			getSegment := func(number int) uint32 {
+				return nodetrie.FindStub(f.Latest().trees["counted"].getRoot(), getNumberKey(number)).GetLocation().GetSegment()
+			}
+			if isShared := getSegment(0) == getSegment(test.secretNumber); isShared != (name != "another segment") {
+				t.Fatalf("the lost leaf and the secret share a segment: %v, expected the opposite", isShared)
+			}
+			segmentPath := damageRecord(t, f.Store, getNumberKey(0))
+			content := bytes.Replace(readSegments(t, options.FS)[segmentPath], []byte("parity\x00\x02"), []byte("damaged!"), 2)
+			file, err := options.FS.OpenReadWrite(segmentPath, vfs.WriteCategoryUnspecified)
+			requireNoError(t, err)
+			_, err = file.WriteAt(content, 0)
+			requireNoError(t, errors.Join(err, file.Close(), f.Scrub(t.Context(), 1<<50)))
+			requireErrorIs(t, f.repairer.rewriteDamaged(t.Context()), engine.ErrUnrepaired)
+
+			if err := f.Purge(t.Context(), newDocumentScope(secret, other)); test.isErased {
+				requireNoError(t, err)
+			} else {
+				requireErrorIs(t, err, engine.ErrCorrupt)
+			}
+			if isOnDisk(t, options.FS, other) || isOnDisk(t, options.FS, secret) == test.isErased {
+				t.Errorf("the two documents are on disk: %v and %v, expected false and %v", isOnDisk(t, options.FS, other), isOnDisk(t, options.FS, secret), !test.isErased)
+			}
+			for _, number := range []int{1000, 12_001, otherSegmentNumber + 1} {
+				value, _, err := f.Latest().CopyValue("counted", getNumberKey(number))
+				if requireNoError(t, err); !bytes.Equal(value.GetPart(0).Data, f.getDocument(number)) {
+					t.Errorf("entry %d has the value %x, expected %x", number, value, f.getDocument(number))
+				}
+			}
+		})
+	}
+}

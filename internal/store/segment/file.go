@@ -142,6 +142,9 @@ func (s *Set) createFile(stream *Stream) (*file, error) {
 	return created, nil
 }
 
+// minFreePreallocations keeps the unused ends of the open segments from taking the last space of a disk.
+const minFreePreallocations = 32
+
 // writeBuffer writes next, which follows the written bytes of its file.
 func (s *Set) writeBuffer(next *buffer) error {
 	f, end := next.file, next.getEnd()
@@ -149,7 +152,9 @@ func (s *Set) writeBuffer(next *buffer) error {
 	defer f.writeMutex.Unlock()
 	if end > f.preallocatedBytes && !next.isLast && !f.isPreallocationFailed {
 		f.preallocatedBytes = max(end, s.GetSegmentBytes()) + bufferBytes
-		if err := preallocate(f.File, f.preallocatedBytes); err != nil {
+		if s.MeasureFreeBytes() < minFreePreallocations*f.preallocatedBytes {
+			f.isPreallocationFailed = true
+		} else if err := preallocate(f.File, f.preallocatedBytes); err != nil {
 			// The write may still fit on a full disk. The failed call may have taken all the free space.
 			s.logFallback("a segment could not be preallocated, so reads of it wait for appends", err)
 			f.isPreallocationFailed = true

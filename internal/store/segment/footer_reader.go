@@ -34,21 +34,30 @@ func (s *Set) ListRecords(number uint32) ([]Record, error) {
 	return s.collectRecords(number, (*footer).readTable)
 }
 
-// MeasureCoarseScale returns the size of the records with coarse locations in a sealed segment, over the sum of their Location.GetLength.
-// That is 1 if there is none, and after an error. It reads only footers.
-func (s *Set) MeasureCoarseScale(number uint32) (float64, error) {
+// CoarseRecords describes the records of a segment that have coarse locations.
+type CoarseRecords struct {
+	// Scale is their size over the sum of their Location.GetLength.
+	Scale float64
+	// MeanBytes is the mean of their lengths, weighted by length, times their share of the segment's records.
+	MeanBytes int64
+}
+
+// MeasureCoarseRecords reads the footers of a sealed segment. The Scale is 1 if it has no coarse record, and after an error.
+func (s *Set) MeasureCoarseRecords(number uint32) (CoarseRecords, error) {
 	records, err := s.ListRecords(number)
-	var frameBytes, roundedBytes int
+	var frameBytes, roundedBytes, squareSum, totalBytes int64
 	for _, record := range records {
-		if record.Location.IsCoarse() {
-			frameBytes += record.frameBytes
-			roundedBytes += record.Location.GetLength()
+		length := int64(record.frameBytes)
+		if totalBytes += length; record.Location.IsCoarse() {
+			frameBytes += length
+			squareSum += length * length
+			roundedBytes += int64(record.Location.GetLength())
 		}
 	}
 	if roundedBytes == 0 {
-		return 1, err
+		return CoarseRecords{Scale: 1}, err
 	}
-	return float64(frameBytes) / float64(roundedBytes), nil
+	return CoarseRecords{Scale: float64(frameBytes) / float64(roundedBytes), MeanBytes: squareSum / totalBytes}, nil
 }
 
 // FindRecords returns the records of a sealed segment in NodeFormat that were appended with one of fingerprints, in order.

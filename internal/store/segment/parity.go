@@ -143,9 +143,18 @@ func (s *stripe) finishParity(frame []byte, shards [][]byte) {
 }
 
 // AddParity returns recordBytes of the segment with their share of its parity, as if it had been written at once. A copy would need that too.
-func (i *Info) AddParity(recordBytes int64) int64 {
-	const stripeSectorCount, frameSectorCount = bufferBytes / alignment, (bufferBytes - writeBytes) / alignment
-	sectorCount := i.ByteCount / alignment
+// A stripe holds only whole records, so long ones shorten it. meanBytes is that of CoarseRecords, or 0.
+func (i *Info) AddParity(recordBytes, meanBytes int64) int64 {
+	dataBytes := int64(writeBytes)
+	if meanBytes > 0 {
+		dataBytes = max(dataBytes/meanBytes, 1) * meanBytes
+	}
+	full := newStripe(0, int(alignUp(dataBytes)/alignment), leafShardsPerParity)
+	frameSectorCount := int64(alignUp(full.getFrameBytes()) / alignment)
+	sectorCount, stripeSectorCount := i.ByteCount/alignment, int64(full.sectorCount)+frameSectorCount
 	paritySectorCount := sectorCount/stripeSectorCount*frameSectorCount + min(sectorCount%stripeSectorCount/2, frameSectorCount)
 	return recordBytes + recordBytes*paritySectorCount/max(sectorCount-paritySectorCount, 1)
 }
+
+// AddIndexParity returns recordBytes of an index stream with the parity that full stripes would have.
+func AddIndexParity(recordBytes int64) int64 { return recordBytes + recordBytes/indexShardsPerParity }

@@ -13,6 +13,18 @@ import (
 // CanBeZeroed reports whether ZeroRecords would accept r now.
 func (r Record) CanBeZeroed() bool { return r.file.hasOneLink() }
 
+// SplitByStripe cuts records, which belong to one segment and are in order, into one list for each stripe.
+func SplitByStripe(records []Record) (lists [][]Record) {
+	for len(records) > 0 {
+		count := 1
+		for count < len(records) && records[count].parityOffset == records[0].parityOffset {
+			count++
+		}
+		lists, records = append(lists, records[:count]), records[count:]
+	}
+	return lists
+}
+
 // RetainSegment keeps the segment of record open, and its number taken, until release is called. It returns nil if a commit has removed
 // that segment, after which record.Location may name another.
 func (s *Set) RetainSegment(record Record) (release func()) {

@@ -103,7 +103,7 @@ func corruptFile(getPath func(checkpoint.Paths) string) replicaFault {
 		r.duration /= 4
 		var paths []string
 		err := filepath.Walk(getPath(checkpoint.GetPaths(process.Directory)), func(path string, info fs.FileInfo, err error) error {
-			if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			if err == nil && info.Mode().IsRegular() && info.Size() > 0 && info.Name() != "reserve" { // Nothing reads that file.
 				paths = append(paths, path)
 			}
 			return err

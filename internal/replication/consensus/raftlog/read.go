@@ -54,6 +54,34 @@ func (l *Log) FindTail(maxBytes int64) uint64 {
 	return l.base.Index
 }
 
+// MeasureSegmentsBefore returns the size of the entries in the segments that a compaction up to index deletes.
+func (l *Log) MeasureSegmentsBefore(index uint64) (byteCount int64) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	var segment uint64
+	var segmentBytes int64
+	// addEntries reports whether the compaction removes the entries up to lastIndex.
+	addEntries := func(entrySegment, lastIndex uint64, entryBytes int64) bool {
+		if entrySegment != segment {
+			byteCount += segmentBytes
+			segment, segmentBytes = entrySegment, 0
+		}
+		segmentBytes += entryBytes
+		return lastIndex <= index
+	}
+	for _, s := range l.spans {
+		if !addEntries(s.segment, s.lastIndex, int64(s.byteCount)) {
+			return byteCount
+		}
+	}
+	for offset, stored := range l.locations {
+		if !addEntries(stored.segment, l.checkpoint.Index+uint64(offset)+1, int64(CountEntryBytes(stored.length))) {
+			return byteCount
+		}
+	}
+	return byteCount + segmentBytes
+}
+
 // visitLocations calls visit for each entry that Read returns, and returns maxBytes less their size. The entries
 // after the checkpoint are visited under one lock, so they are from one version of the log.
 func (l *Log) visitLocations(after, last uint64, maxBytes int, visit func(location)) (int, error) {

@@ -1,0 +1,84 @@
+package nodestore
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
+)
+
+const smallDiskValueCount, smallDiskValueBytes, smallDiskSegmentBytes = 2000, 10_000, 256 << 10
+
+// openOnSmallDisk returns a store in which a quarter of the values are garbage, and whose disk has freeBytes left.
+func openOnSmallDisk(t *testing.T, freeBytes int64) (*Store, *smallFS) {
+	fs := &smallFS{FS: vfs.NewMem()}
+	options := engine.Options{FS: fs, SegmentBytes: smallDiskSegmentBytes}
+	store := openRandomValues(t, options, smallDiskValueCount, smallDiskValueBytes)
+	putRandomValues(t, store, smallDiskValueCount, smallDiskValueBytes, func(number int) bool { return number%4 == 0 })
+	requireNoError(t, store.Checkpoint(store.Latest(), []byte("metadata")))
+	store = reopenStore(t, store, options)
+	fs.totalBytes = store.GetStatistics().DiskBytes + freeBytes
+	fs.store.Store(store)
+	return store, fs
+}
+
+func TestOldSnapshotsYieldOnlySegmentsWhoseSpaceIsNeeded(t *testing.T) {
+	for freeBytes, expected := range map[int64]bool{4 << 20: true, 1 << 30: false} {
+		store, _ := openOnSmallDisk(t, freeBytes)
+		stopWorkers(store)
+		old := store.Latest()
+		requireNoError(t, store.cleaner.removeGarbage(t.Context(), 0, 0))
+		latest, err := store.NewBatch().Commit()
+		requireNoError(t, errors.Join(err, store.Checkpoint(latest, nil)))
+		if store.MeasureRemovedBytes() == 0 || old.RetainsNeededSpace() != expected || latest.RetainsNeededSpace() {
+			t.Errorf("with %d bytes free and %d removed, the old and the latest snapshot retain needed space: %v and %v, expected %v and false",
+				freeBytes, store.MeasureRemovedBytes(), old.RetainsNeededSpace(), latest.RetainsNeededSpace(), expected)
+		}
+	}
+}
+
+func TestReclaimSpaceFreesGarbageWithRoomForThreeSegments(t *testing.T) {
+	store, fs := openOnSmallDisk(t, 3*smallDiskSegmentBytes)
+	garbageBytes, _ := store.EstimateReclaim()
+	root := store.Latest().Root()
+	requireNoError(t, store.ReclaimSpace(t.Context()))
+	if freeBytes := store.segments.MeasureFreeBytes(); garbageBytes < 4<<20 || freeBytes < garbageBytes*3/4 || fs.hasOverflowed.Load() {
+		t.Errorf("%d bytes are free, expected most of the %d of garbage, and no overflow (%v)", freeBytes, garbageBytes, fs.hasOverflowed.Load())
+	}
+	if store = reopenStore(t, store, store.options); store.Latest().Root() != root || string(store.Metadata()) != "metadata" {
+		t.Errorf("the store has root %x and metadata %q, expected those from before", store.Latest().Root(), store.Metadata())
+	}
+	checkDisk(t, store)
+}
+
+// TestPurgeWaitsForItsRemovedSegments copies the whole state with a fifth of its size free. Only snapshots that retain needed space expire.
+func TestPurgeWaitsForItsRemovedSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, fs := openOnSmallDisk(t, 4<<20)
+		putRandomValues(t, store, smallDiskValueCount, smallDiskValueBytes, func(int) bool { return false })
+		requireNoError(t, store.Checkpoint(store.Latest(), nil))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		done := make(chan error, 1)
+		go func() { done <- purgeTrees(ctx, store, "tree") }()
+		for oldest := store.Latest(); len(done) == 0; time.Sleep(time.Second) {
+			latest, err := store.NewBatch().Commit()
+			requireNoError(t, err)
+			if oldest.RetainsNeededSpace() {
+				oldest = latest
+				store.ExpireBefore(oldest)
+			}
+			if store.NeedsCheckpoint() {
+				requireNoError(t, store.Checkpoint(latest, nil))
+			}
+		}
+		if requireNoError(t, <-done); fs.hasOverflowed.Load() || store.GetStatistics().CleanedBytes < 8<<20 {
+			t.Errorf("the purge cleaned %d bytes, expected twice the free space, and no overflow (%v)", store.GetStatistics().CleanedBytes, fs.hasOverflowed.Load())
+		}
+	})
+}

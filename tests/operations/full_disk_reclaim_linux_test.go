@@ -1,0 +1,142 @@
+package operations
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster"
+	"github.com/proofjoin/proofjoin/internal/tool/cluster/clustertest"
+	"github.com/proofjoin/proofjoin/social"
+)
+
+// smallDisk is a tmpfs with the data directory of replica 0.
+type smallDisk struct {
+	t         *testing.T
+	directory string
+}
+
+func startOnSmallDisk(t *testing.T, options cluster.InitOptions, diskBytes int) (*fixture, smallDisk) {
+	created := clustertest.Init(t, options)
+	disk, genesis := smallDisk{t, created.Replicas[0].DataDirectory()}, filepath.Join(t.TempDir(), "genesis")
+	requireNoError(t, errors.Join(os.Rename(disk.directory, genesis), os.Mkdir(disk.directory, 0o700)))
+	if err := syscall.Mount("tmpfs", disk.directory, "tmpfs", 0, fmt.Sprint("size=", diskBytes)); err != nil {
+		t.Skipf("mounting a small file system needs privileges: %v", err)
+	}
+	t.Cleanup(func() {
+		created.Replicas[0].Kill()
+		requireNoError(t, syscall.Unmount(disk.directory, 0))
+	})
+	requireNoError(t, os.CopyFS(disk.directory, os.DirFS(genesis)))
+	clustertest.StartAll(t, created)
+	return newFixture(t, created, proofjoin.Options{}), disk
+}
+
+func (d smallDisk) fill() {
+	filler, err := os.OpenFile(filepath.Join(d.directory, "filler"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	requireNoError(d.t, err)
+	defer filler.Close()
+	for zeros := make([]byte, 1<<20); err == nil; {
+		_, err = filler.Write(zeros)
+	}
+	if !errors.Is(err, syscall.ENOSPC) {
+		d.t.Fatalf("filling the disk returned %v, expected ENOSPC", err)
+	}
+}
+
+func (d smallDisk) empty() { requireNoError(d.t, os.Remove(filepath.Join(d.directory, "filler"))) }
+
+func (d smallDisk) waitForLogReserve() {
+	const minBytes = 512 << 10
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		info, err := os.Stat(filepath.Join(d.directory, "log", "reserve"))
+		if err == nil && info.Size() >= minBytes {
+			return
+		}
+		if time.Now().After(deadline) {
+			d.t.Fatalf("the log's reserve is missing (%v) or has less than %d bytes", err, minBytes)
+		}
+	}
+}
+
+// largeProfilesPerWrite makes a write of about 800 KB.
+const largeProfilesPerWrite = 100
+
+// putLargeProfiles writes count profiles of 8 KB with random text, with every stride-th number from first on. It repeats a write that a
+// restart of the replica has failed, for up to a minute.
+func (f *fixture) putLargeProfiles(first, count, stride int) {
+	f.t.Helper()
+	random, text := rand.NewChaCha8([32]byte{byte(f.session.Height()), byte(f.session.Height() >> 8)}), make([]byte, 6000)
+	for start := 0; start < count; start += largeProfilesPerWrite {
+		var operations []proofjoin.Operation
+		for index := start; index < start+largeProfilesPerWrite; index++ {
+			_, _ = random.Read(text)
+			operations = append(operations, social.PutProfile(fmt.Sprintf("large%07d", first+index*stride), "name", base64.StdEncoding.EncodeToString(text)))
+		}
+		for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+			_, err := f.session.Write(f.t.Context(), f.key, operations...)
+			if err == nil {
+				break
+			}
+			if time.Now().After(deadline) {
+				f.t.Fatalf("write from profile %d on: %v", first+start*stride, err)
+			}
+		}
+	}
+}
+
+// The live profiles take 26 of the 42 MB, and their log and their overwrites would each take the rest twice.
+func TestOverwritesContinueOnANearlyFullDisk(t *testing.T) {
+	t.Parallel()
+	const profileCount = 3000
+	f, _ := startOnSmallDisk(t, cluster.InitOptions{Replicas: 1}, 40<<20)
+	f.putLargeProfiles(0, profileCount, 1)
+	for round := range 4 {
+		f.putLargeProfiles(round%3, profileCount/3, 3)
+	}
+	f.waitForStatus(0, "has every profile", func(status api.Status) bool { return status.Documents["profiles"] == profileCount })
+}
+
+func TestReplicaFreesItsGarbageOnADiskThatOthersHaveFilled(t *testing.T) {
+	t.Parallel()
+	const profileCount = 6000
+	options := withFrequentCheckpoints()
+	options.Replicas = 1
+	f, disk := startOnSmallDisk(t, options, 256<<20)
+	// The log is on another disk, so that only the state has space to free.
+	f.Replicas[0].Kill()
+	logPath, movedPath := filepath.Join(disk.directory, "log"), filepath.Join(t.TempDir(), "log")
+	requireNoError(t, errors.Join(os.CopyFS(movedPath, os.DirFS(logPath)), os.RemoveAll(logPath), os.Symlink(movedPath, logPath), f.Replicas[0].Start()))
+	f.putLargeProfiles(0, profileCount, 1)
+	f.putLargeProfiles(0, profileCount/3, 3)
+	waitForCheckpoint := func() {
+		f.waitForStatus(0, "has a checkpoint of the last write", func(status api.Status) bool { return status.CheckpointHeight > f.session.Height() })
+	}
+	waitForCheckpoint()
+	disk.fill()
+	f.putLargeProfiles(profileCount, 5*largeProfilesPerWrite, 1)
+	waitForCheckpoint()
+}
+
+func TestReplicaCompactsItsLogOnADiskThatOthersHaveFilled(t *testing.T) {
+	t.Parallel()
+	f, disk := startOnSmallDisk(t, cluster.InitOptions{Replicas: 1}, 128<<20)
+	f.putLargeProfiles(0, 2000, 1)
+	// A stop makes a checkpoint, and a start begins another segment of the log.
+	for range 2 {
+		requireNoError(t, errors.Join(f.Replicas[0].Stop(), f.Replicas[0].Start()))
+		f.mustWriteProfiles(1)
+	}
+	requireNoError(t, f.Replicas[0].Stop())
+	disk.fill()
+	requireNoError(t, f.Replicas[0].Start())
+	f.putLargeProfiles(0, 5*largeProfilesPerWrite, 1)
+}
