@@ -31,6 +31,8 @@ type publisher struct {
 	mutex sync.Mutex
 	// uncertified is in ascending order of height.
 	uncertified []*Root
+	// lastExecuted is the snapshot of the last argument of addExecuted, or nil.
+	lastExecuted *store.Snapshot
 	// certified is the newest certified root, published or not, or nil.
 	certified *Root
 	// isRecovered means that the certificate of certified is from before the start, and isOverdue that only mustKeep keeps it.
@@ -72,6 +74,11 @@ func (p *publisher) addExecuted(root *Root) {
 			p.replica.setCondition(api.CatchingUp, "")
 		}
 	}
+	// The next block may have executed on the previous snapshot, and only its groups have pins.
+	if p.lastExecuted != nil {
+		p.store.RequirePinsBefore(p.lastExecuted)
+	}
+	p.lastExecuted = root.Snapshot
 	p.store.ExpireBefore(p.getOldestLocked().Snapshot)
 }
 

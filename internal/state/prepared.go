@@ -17,7 +17,7 @@ const maxReusedDocumentCount = 1 << 16
 type PreparedGroup struct {
 	*execution
 	// pin keeps the snapshot that the execution has read.
-	pin *store.Pin
+	pin store.Pin
 	// overlay lets the next group read the changes. It is nil until one does.
 	overlay *overlay
 	// referenceCount counts the users of the workspace: the commit, and the next group while it
@@ -110,12 +110,13 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 	return prepared
 }
 
-func (m *Machine) pinLatest() (snapshot *store.Snapshot, pin *store.Pin) {
-	for pin == nil {
-		snapshot = m.store.Latest()
-		pin, _ = snapshot.Pin() // It fails only if a newer snapshot exists.
+func (m *Machine) pinLatest() (*store.Snapshot, store.Pin) {
+	for {
+		snapshot := m.store.Latest()
+		if pin, err := snapshot.Pin(); err == nil { // It fails only if a newer snapshot exists.
+			return snapshot, pin
+		}
 	}
-	return snapshot, pin
 }
 
 // submitGroup returns the error of the execution of g, if it has one, and then changes nothing.

@@ -5,24 +5,28 @@ import (
 	"sync/atomic"
 )
 
-// Pin keeps later commits from reusing the memory of a snapshot.
-type Pin struct {
-	// readerCount is negative from the moment that the snapshot's memory may be reused.
-	readerCount atomic.Int64
+// ReaderCount counts the readers of some memory, until that expires.
+type ReaderCount struct {
+	// value is negative from the moment that the memory may be reused.
+	value atomic.Int64
 }
 
-// Acquire adds a reader and returns p, or returns ErrExpired.
-func (p *Pin) Acquire() (*Pin, error) {
-	if p.readerCount.Add(1) <= 0 {
-		return nil, ErrExpired
-	}
-	return p, nil
+// Acquire adds a reader and returns true, unless c has expired.
+func (c *ReaderCount) Acquire() bool { return c.value.Add(1) > 0 }
+
+// Expire makes each later Acquire fail and returns true, unless c has a reader.
+func (c *ReaderCount) Expire() bool {
+	return c.value.CompareAndSwap(0, math.MinInt64) || c.value.Load() < 0
+}
+
+// Pin keeps later commits from reusing the memory of a snapshot, and that of the leaves which are evicted while it is held.
+type Pin struct {
+	// Snapshot and Leaves have been acquired. Only the engine uses them.
+	Snapshot, Leaves *ReaderCount
 }
 
 // Release ends one call of Snapshot.Pin.
-func (p *Pin) Release() { p.readerCount.Add(-1) }
-
-// Expire makes each later Acquire fail and returns true, unless p has a reader. Only the engine calls it.
-func (p *Pin) Expire() bool {
-	return p.readerCount.CompareAndSwap(0, math.MinInt64) || p.readerCount.Load() < 0
+func (p Pin) Release() {
+	p.Leaves.value.Add(-1)
+	p.Snapshot.value.Add(-1)
 }

@@ -46,6 +46,9 @@ type Stub struct {
 	// Version is that of the snapshot whose commit made the stub, which tells a checkpoint whether the previous one has it.
 	Version    uint32
 	deltaBytes uint16
+	// SharedVersion has the low bits of the version below which snapshots may reach blocks of Subtree through another stub. It is 0 if
+	// Subtree is empty or was loaded for this stub. Only the writer uses it.
+	SharedVersion uint16
 	// CacheSlot belongs to the store, which lists the cached leaves. It is 0 in a new stub.
 	CacheSlot uint32
 	// MissTime belongs to the store, which admits the leaves that queries miss again soon. It is 0 in a new stub.
@@ -84,7 +87,9 @@ func NewStub(allocator Allocator, content *StubContent) *Stub {
 	*stub = Stub{ByteCount: content.ByteCount, Version: content.Version, deltaBytes: uint16(len(content.Delta))}
 	stub.SetDigest(&content.Digest)
 	stub.Bit = uint16(content.Label.Bits)
-	stub.Subtree.Initialize(content.Subtree)
+	if stub.Subtree.Initialize(content.Subtree); content.Subtree != 0 {
+		stub.ShareBelow(content.Version)
+	}
 	stub.Pruned.Initialize(content.Pruned)
 	*(*segment.Location)(unsafe.Pointer(&stub.location)) = content.Location // As in Link.Initialize.
 	*(*uint32)(unsafe.Pointer(&stub.Usage)) = content.Usage
@@ -95,6 +100,9 @@ func NewStub(allocator Allocator, content *StubContent) *Stub {
 	copy(stub.GetDelta(), content.Delta)
 	return stub
 }
+
+// ShareBelow sets SharedVersion to version, or to the next one if its low bits are 0.
+func (s *Stub) ShareBelow(version uint32) { s.SharedVersion = max(uint16(version), 1) }
 
 // getStubLayout returns the size of the block of a stub, and whether its delta has a second one.
 func getStubLayout(labelBitCount, deltaBytes int) (byteCount int, hasDeltaBlock bool) {

@@ -110,14 +110,14 @@ func (s *Store) applyUpdates(updates []leafUpdate) {
 		return
 	}
 	changes := linkChanges{store: s, evicted: make([]evictedLeaf, 0, len(updates))}
-	changes.retired.Blocks = make([]nodetrie.Block, 0, len(updates))
+	changes.prunedLeaves.Blocks = make([]nodetrie.Block, 0, len(updates))
 	s.writerMutex.Lock()
 	changes.latest = s.Latest()
 	for group := range slices.Chunk(updates, prefetchGroupLength) {
 		prefetchUpdates(group)
 		for index := range group {
 			changes.applyUpdate(&group[index])
-			changes.retired.AddSubtree(group[index].pruned)
+			changes.prunedLeaves.AddSubtree(group[index].pruned)
 		}
 	}
 	s.recordEvictions(len(changes.evicted) + len(changes.orphans))
@@ -129,19 +129,19 @@ func (s *Store) applyUpdates(updates []leafUpdate) {
 	for group := range slices.Chunk(changes.evicted, prefetchGroupLength) {
 		subtrees = subtrees[:0]
 		for _, evicted := range group {
-			slab.PrefetchRange(slab.GetAddress(&evicted.stub.Version), 1)
 			subtrees = append(subtrees, evicted.subtree)
 		}
 		subtrees = fragment.PrefetchLeaves(subtrees)
 		for _, evicted := range group {
-			if s.recycler.canRetireLeaf(evicted.stub) {
-				leaves.AddSubtree(evicted.subtree)
-			} else {
+			if evicted.isShared {
 				changes.retired.AddSubtree(evicted.subtree)
+			} else {
+				leaves.AddSubtree(evicted.subtree)
 			}
 		}
 	}
 	s.recycler.retireLeaves(leaves)
+	s.recycler.retireLeaves(changes.prunedLeaves)
 	s.recycler.retire(changes.retired, changes.orphans)
 }
 
@@ -173,13 +173,14 @@ type linkChanges struct {
 	store   *Store
 	latest  *Snapshot
 	evicted []evictedLeaf
-	retired nodetrie.BlockList
-	orphans []*node.Stub
+	// No stub reaches prunedLeaves, because stubs never share a pruned leaf.
+	retired, prunedLeaves nodetrie.BlockList
+	orphans               []*node.Stub
 }
 
 type evictedLeaf struct {
-	stub    *node.Stub
-	subtree node.Reference
+	subtree  node.Reference
+	isShared bool
 }
 
 func (c *linkChanges) applyUpdate(update *leafUpdate) {
@@ -190,14 +191,21 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 		}
 		return
 	}
-	if update.location != 0 && len(stub.GetDelta()) > 0 {
-		stub = c.replaceStub(tree, stub, update.location)
-	} else if update.location != 0 {
+	hasDelta := len(stub.GetDelta()) > 0
+	if update.location != 0 && !hasDelta {
 		c.store.space.moveRecord(stub, update.location, c.latest.version)
 		stub.SetLocation(update.location)
 	}
+	// In this order, so that a replaced stub does not keep the evicted leaf for older snapshots.
+	if c.evictLeaf(update); update.location != 0 && hasDelta {
+		c.replaceStub(tree, stub, update.location)
+	}
+}
+
+func (c *linkChanges) evictLeaf(update *leafUpdate) {
+	stub := update.stub
 	// A leaf that was used after its selection may have been prefetched for the next commit.
-	isIdle := update.stub.Usage.Load()&node.UsedFlag == 0
+	isIdle := stub.Usage.Load()&node.UsedFlag == 0
 	// The other worker of the evictor may have evicted it.
 	if !update.evicts || !isIdle || !isCached(stub) || stub.GetLocation() == 0 {
 		return
@@ -205,7 +213,8 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 	subtree := stub.Subtree.Load()
 	evictsWhole := update.evictsWhole && subtree != 0
 	if evictsWhole {
-		c.evicted = append(c.evicted, evictedLeaf{stub, subtree})
+		c.evicted = append(c.evicted, evictedLeaf{subtree, c.store.recycler.isShared(stub, c.latest.version)})
+		stub.SharedVersion = 0
 	}
 	c.setPrunedLeaf(stub, update.pruned, evictsWhole)
 	update.pruned = 0
@@ -213,7 +222,7 @@ func (c *linkChanges) applyUpdate(update *leafUpdate) {
 
 // setPrunedLeaf is that of leafTable, and retires the former pruned leaf.
 func (c *linkChanges) setPrunedLeaf(stub *node.Stub, pruned node.Reference, clearsSubtree bool) {
-	c.retired.AddSubtree(c.store.cache.leaves.setPrunedLeaf(stub, pruned, clearsSubtree))
+	c.prunedLeaves.AddSubtree(c.store.cache.leaves.setPrunedLeaf(stub, pruned, clearsSubtree))
 }
 
 // dropSuccessorRecord makes the leaf that has inherited the record of removed unsaved, if it is still cached. A leaf that
@@ -232,24 +241,27 @@ func (c *linkChanges) dropSuccessorRecord(tree *treeState, removed *node.Stub) {
 }
 
 // replaceStub replaces old, which is in tree, by a stub with location and without a delta.
-func (c *linkChanges) replaceStub(tree *treeState, old *node.Stub, location segment.Location) *node.Stub {
+func (c *linkChanges) replaceStub(tree *treeState, old *node.Stub, location segment.Location) {
 	subtree, pruned := old.Subtree.Load(), old.Pruned.Load()
 	stub := node.NewStub(c.store.cache.memory, &node.StubContent{
 		Digest: old.GetDigest(), Label: old.GetLabel(), Subtree: subtree, Pruned: pruned,
 		Location: location, ByteCount: old.ByteCount, Version: old.Version,
 	})
-	stub.Usage.Store(old.Usage.Load())
+	if stub.Usage.Store(old.Usage.Load()); subtree != 0 {
+		stub.ShareBelow(c.latest.version + 1)
+	}
 	findLink(&tree.root, old.GetLabel()).Store(stub.GetReference())
 	added, removed := []*node.Stub{stub}, []*node.Stub{old}
 	c.store.cache.leaves.recordChanges(tree.treeKey, added, removed)
 	if pruned == 0 {
 		c.retired.AddSubtree(old.Pruned.Load()) // A reader may have set it since.
+	} else {
+		old.Pruned.Store(0)
 	}
 	c.store.accountStubs(added, removed, c.latest.version)
 	if c.retired.Add(old.GetReference()); subtree == 0 {
 		c.orphans = append(c.orphans, old)
 	}
-	return stub
 }
 
 // findLink returns the link below root to the stub or the inner node that has label, if there is one.

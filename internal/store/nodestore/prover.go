@@ -12,8 +12,8 @@ import (
 // Prover is a prover.Prover of this engine's snapshots. The zero value is ready for Reset, and must not be copied afterwards.
 type Prover struct {
 	prover.Prover
-	// YieldsToCommits makes the proof fail with ErrExpired before its next batch of disk reads, once its snapshot has expired and
-	// the next commit lacks memory. Only the disk makes a proof slow, and nothing can be freed while its snapshot is pinned.
+	// YieldsToCommits makes the proof fail with ErrExpired before its next batch of disk reads, once the next commit lacks
+	// memory, and its snapshot has expired or it has kept many evicted leaves for several commits. Only the disk makes a proof slow, and nothing can be freed while its snapshot is pinned.
 	YieldsToCommits bool
 	// IsLarge denies the proof the priority of queries at the disk. Reset reads both of these fields.
 	IsLarge bool
@@ -22,6 +22,8 @@ type Prover struct {
 	MaxUncachedBytes int
 	uncachedBytes    atomic.Int64
 	proven           provenSnapshot
+	// startVersion is that of the latest snapshot at the last Reset.
+	startVersion uint32
 }
 
 // reserveUncached counts the private ones of loads. It is safe for concurrent use.
@@ -54,6 +56,7 @@ func (p *Prover) Reset(snapshot *Snapshot) {
 		purpose = lookupRead
 	}
 	if p.proven = (provenSnapshot{p, snapshot, purpose, p.YieldsToCommits, p.proven.sources[:0]}); snapshot != nil {
+		p.startVersion = snapshot.store.Latest().version
 		p.Prover.Reset(&p.proven)
 	}
 }

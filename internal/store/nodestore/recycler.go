@@ -16,21 +16,33 @@ func (s *Store) ExpireBefore(oldest *Snapshot) {
 	s.recycler.oldestVersion = max(s.recycler.oldestVersion, oldest.version)
 }
 
-// isBlockingCommits reports whether a pin of s keeps memory that the next commit needs, and that would be free without it.
-func (s *Snapshot) isBlockingCommits() bool {
+// RequirePinsBefore declares that each reader of a snapshot older than newest holds a pin. An evicted leaf then waits only for the pins
+// from before its eviction, and not for those snapshots to expire: a later reader loads it again.
+func (s *Store) RequirePinsBefore(newest *Snapshot) {
+	s.recycler.mutex.Lock()
+	defer s.recycler.mutex.Unlock()
+	s.recycler.unpinnedVersion = max(s.recycler.unpinnedVersion, newest.version)
+}
+
+// isBlockingCommits reports whether a pin of s, which was taken while startVersion was the latest, keeps memory that the next commit
+// needs, and that would be free without it.
+func (s *Snapshot) isBlockingCommits(startVersion uint32) bool {
 	if s.view != nil || s.store.CanFitCommit() {
 		return false
 	}
 	r := &s.store.recycler
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return s.version < r.oldestVersion
+	return s.version < r.oldestVersion || r.isDelayingLeavesLocked(startVersion)
 }
 
 // recycler frees the blocks that have left the latest trees. One that left while snapshot n was the latest is reachable
 // from any snapshot up to n and from no later one, so it is free once all of those have expired.
 //
-// A checkpoint runs for many commits, so it does not pin its snapshot: it calls holdIndex. Evicted leaves do not wait
+// An evicted leaf that no other stub shares is reachable only by the readers that have already found it. So it is free once the pins
+// that were taken up to snapshot n have ended, whichever snapshots they pin. See journal/evicted-leaves.md.
+//
+// A checkpoint runs for many commits, so it does not pin its snapshot: it calls holdIndex. Those leaves do not wait
 // for that hold, and so an eviction makes room for the blocks that do.
 type recycler struct {
 	cache *cache
@@ -38,8 +50,14 @@ type recycler struct {
 	firstVersion atomic.Uint32
 
 	// mutex guards the fields below.
-	mutex         sync.Mutex
-	oldestVersion uint32
+	mutex sync.Mutex
+	// oldestVersion and unpinnedVersion are those of the arguments of ExpireBefore and RequirePinsBefore.
+	oldestVersion, unpinnedVersion uint32
+	// The leaves of the first freedCount of superseded are free. delayedBytes is the size of those of the others.
+	freedCount   int
+	delayedBytes int64
+	// shrinkageVersion follows the last generation of which leaves were freed.
+	shrinkageVersion uint32
 	// superseded holds the snapshots before the latest that have not expired, oldest first. current is for the latest.
 	superseded []*generation
 	current    generation
@@ -53,7 +71,7 @@ type generation struct {
 	snapshot *Snapshot
 	// residentBytes is the size of the latest trees when snapshot was made.
 	residentBytes int64
-	// leaves has the evicted blocks that no hold needs, and blocks all others.
+	// leaves has the evicted blocks that no stub reaches, and blocks all others.
 	leaves, blocks retiredBlocks
 	// orphans has the stubs that were replaced while their leaves were not cached. A reader of an old snapshot may still load
 	// one, and no other stub shares that subtree.
@@ -86,13 +104,14 @@ func (r *recycler) retire(blocks nodetrie.BlockList, orphans []*node.Stub) {
 	r.current.orphans = append(r.current.orphans, orphans...)
 }
 
-// canRetireLeaf reports whether the blocks of the leaf of stub, which is in the latest trees, may go to retireLeaves. A held
-// snapshot has no use for them if stub is saved, and if no earlier version of the leaf, which shares them, can be in that snapshot.
-func (r *recycler) canRetireLeaf(stub *node.Stub) bool {
-	return stub.GetLocation() != 0 && stub.Version <= r.firstVersion.Load()
+// isShared reports whether a snapshot that may still be read, or be held, can reach blocks of the whole leaf of stub through another stub.
+// A SharedVersion from a multiple of 65,536 versions ago can give a false true, which only delays their reuse.
+func (r *recycler) isShared(stub *node.Stub, latestVersion uint32) bool {
+	firstVersion := r.firstVersion.Load()
+	return stub.SharedVersion != 0 && uint32(stub.SharedVersion-uint16(firstVersion)-1) < latestVersion+2-firstVersion
 }
 
-// retireLeaves is retire for blocks below stubs for which canRetireLeaf is true.
+// retireLeaves is retire for the blocks of evicted leaves that no stub reaches.
 func (r *recycler) retireLeaves(blocks nodetrie.BlockList) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -129,7 +148,7 @@ func (r *recycler) releaseIndex() {
 	}
 }
 
-// supersede ends the generation of the latest snapshot, and returns the size of its blocks.
+// supersede ends the generation of the latest snapshot, and returns the size of the blocks that wait for it to expire.
 func (r *recycler) supersede(snapshot *Snapshot) int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -137,7 +156,8 @@ func (r *recycler) supersede(snapshot *Snapshot) int64 {
 	ended.snapshot = snapshot
 	r.superseded = append(r.superseded, &ended)
 	r.current = generation{residentBytes: r.cache.getResidentBytes()}
-	return ended.blocks.byteCount + ended.leaves.byteCount
+	r.delayedBytes += ended.leaves.byteCount
+	return ended.blocks.byteCount
 }
 
 // getTurnoverBytes returns the size of the blocks that wait for unexpired snapshots, as far as new blocks have replaced them.
@@ -147,7 +167,10 @@ func (r *recycler) getTurnoverBytes() int64 {
 	defer r.mutex.Unlock()
 	oldest := &r.current
 	if len(r.superseded) > 0 {
-		oldest = r.superseded[0]
+		firstVersion := r.superseded[0].snapshot.version
+		if index := int(max(r.shrinkageVersion, firstVersion) - firstVersion); index < len(r.superseded) {
+			oldest = r.superseded[index]
+		}
 	}
 	shrinkageBytes := max(oldest.residentBytes-r.cache.getResidentBytes(), 0)
 	return r.cache.retiredBytes.Load() - r.cache.heldBytes.Load() - shrinkageBytes
@@ -162,19 +185,53 @@ func (r *recycler) listSnapshots() (snapshots []*Snapshot) {
 	return snapshots
 }
 
-// recycleExpired frees the oldest generations, up to the first that is still needed. It reports whether the hold, or a pin of an
-// expired snapshot below belowVersion, keeps any.
+// isDelayingLeavesLocked reports whether a pin from while startVersion was the latest has kept many evicted leaves for several commits.
+func (r *recycler) isDelayingLeavesLocked(startVersion uint32) bool {
+	const minCommitCount, cacheDivisor = 2, 48
+	return startVersion+minCommitCount < r.unpinnedVersion && r.delayedBytes > r.cache.limitBytes/cacheDivisor
+}
+
+// recycleLeaves frees the evicted leaves of the oldest generations, up to the first whose readers may still use them. It reports whether
+// a pin from before belowVersion keeps many.
+func (r *recycler) recycleLeaves(belowVersion uint32) (isDelayed bool) {
+	for {
+		r.mutex.Lock()
+		if r.freedCount == len(r.superseded) {
+			r.mutex.Unlock()
+			return false
+		}
+		next := r.superseded[r.freedCount]
+		version := next.snapshot.version
+		if version >= max(r.oldestVersion, r.unpinnedVersion) || !next.snapshot.leafReaders.Expire() {
+			defer r.mutex.Unlock()
+			return version < belowVersion && r.isDelayingLeavesLocked(version)
+		}
+		leaves := next.leaves
+		next.leaves = retiredBlocks{}
+		r.freedCount++
+		if r.delayedBytes -= leaves.byteCount; leaves.byteCount > 0 {
+			r.shrinkageVersion = version + 1
+		}
+		r.mutex.Unlock()
+		leaves.free(r.cache)
+	}
+}
+
+// recycleExpired frees the evicted leaves that no reader can use, and the oldest generations, up to the first that is still needed.
+// It reports whether the hold, or a pin from before belowVersion, keeps any.
 func (r *recycler) recycleExpired(belowVersion uint32) (isDelayed bool) {
+	isDelayed = r.recycleLeaves(belowVersion)
 	for {
 		r.mutex.Lock()
 		isExpired := len(r.superseded) > 0 && r.superseded[0].snapshot.version < r.oldestVersion
-		if !isExpired || !r.superseded[0].snapshot.pin.Expire() {
+		if !isExpired || r.freedCount == 0 || !r.superseded[0].snapshot.readers.Expire() {
 			defer r.mutex.Unlock()
-			return len(r.held) > 0 || isExpired && r.superseded[0].snapshot.version < belowVersion
+			return isDelayed || len(r.held) > 0 || isExpired && r.superseded[0].snapshot.version < belowVersion
 		}
 		oldest := r.superseded[0]
 		r.superseded[0] = nil
 		r.superseded = r.superseded[1:]
+		r.freedCount--
 		isHeld := r.heldSnapshot != nil && r.heldSnapshot.version <= oldest.snapshot.version
 		if isHeld {
 			r.held = append(r.held, oldest)
@@ -182,9 +239,7 @@ func (r *recycler) recycleExpired(belowVersion uint32) (isDelayed bool) {
 		} else {
 			r.firstVersion.Store(oldest.snapshot.version + 1)
 		}
-		r.mutex.Unlock()
-		oldest.leaves.free(r.cache)
-		if oldest.leaves.lists = nil; !isHeld {
+		if r.mutex.Unlock(); !isHeld {
 			r.freeBlocks(oldest)
 		}
 	}

@@ -34,9 +34,9 @@ func (t *treeState) getRoot() node.Root {
 }
 
 // Snapshot is an immutable state. It is safe for concurrent use. Until it expires, it retains the memory that later
-// commits replace or that is evicted. A View suits a reader that takes minutes.
+// commits replace. A View suits a reader that takes minutes.
 //
-// A reader whose snapshot Store.ExpireBefore may expire must hold a Pin for as long as it uses a Tree or a Prover of it, or a
+// A reader whose snapshot Store.ExpireBefore or Store.RequirePinsBefore may pass must hold a Pin for as long as it uses a Tree or a Prover of it, or a
 // key or value from one.
 type Snapshot struct {
 	store     *Store
@@ -46,9 +46,10 @@ type Snapshot struct {
 	stateBytes uint64
 	// version counts the commits since Open.
 	version uint32
-	// supersededBytes is the size of the blocks that left the latest trees up to this commit.
+	// supersededBytes is the size of the blocks that left the latest trees up to this commit, and that wait for older snapshots.
 	supersededBytes int64
-	pin             engine.Pin
+	// readers counts the pins of s, and leafReaders those of any snapshot that were taken while s was the latest.
+	readers, leafReaders engine.ReaderCount
 	// view is set for the snapshot of a View, which does not use the cache.
 	view *View
 }
@@ -68,10 +69,22 @@ func newSnapshot(store *Store, trees map[string]*treeState) *Snapshot {
 func (s *Snapshot) Root() trie.Hash { return s.directory.Root() }
 
 // Pin returns a pin that the caller must release, or ErrExpired.
-func (s *Snapshot) Pin() (*engine.Pin, error) { return s.pin.Acquire() }
+func (s *Snapshot) Pin() (engine.Pin, error) {
+	if !s.readers.Acquire() {
+		return engine.Pin{}, engine.ErrExpired
+	}
+	latest := s // A view uses no cached leaf.
+	if s.view == nil {
+		latest = s.store.Latest()
+	}
+	for !latest.leafReaders.Acquire() { // It fails only once a newer snapshot exists.
+		latest = s.store.Latest()
+	}
+	return engine.Pin{Snapshot: &s.readers, Leaves: &latest.leafReaders}, nil
+}
 
-// GetSupersededBytes returns the size of the blocks that were replaced or evicted up to this snapshot.
-// The difference between two snapshots bounds the memory that the older one retains.
+// GetSupersededBytes returns the size of the blocks that were replaced up to this snapshot. The difference between two snapshots bounds
+// the memory that the older one retains, once Store.RequirePinsBefore has passed it.
 func (s *Snapshot) GetSupersededBytes() int64 { return s.supersededBytes }
 
 // Tree returns the tree with this name, which is empty if it does not exist.

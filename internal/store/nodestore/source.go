@@ -229,7 +229,7 @@ func getBatchLength(loads []leafLoad) int {
 }
 
 func (s *source) loadBatch(loads []leafLoad) error {
-	if s.yieldsToCommits && s.snapshot.isBlockingCommits() {
+	if s.yieldsToCommits && s.snapshot.isBlockingCommits(s.prover.startVersion) {
 		return engine.ErrExpired
 	}
 	store := s.snapshot.store

@@ -105,7 +105,7 @@ func (s *Store) Close() error {
 // Close, and expires every snapshot. If ctx ends while one is pinned, it returns that error and releases nothing.
 func (s *Store) ReleaseCache(ctx context.Context) error {
 	for _, snapshot := range append(s.recycler.listSnapshots(), s.Latest()) {
-		for !snapshot.pin.Expire() {
+		for !snapshot.readers.Expire() {
 			if engine.Sleep(ctx, time.Millisecond); ctx.Err() != nil {
 				return fmt.Errorf("snapshot %d is still pinned: %w", snapshot.version, ctx.Err())
 			}
@@ -119,14 +119,14 @@ func (s *Store) ReleaseCache(ctx context.Context) error {
 func (s *Store) Latest() *Snapshot { return s.latest.Load() }
 
 // pinLatest returns the latest snapshot with a pin. It fails only after ReleaseCache.
-func (s *Store) pinLatest() (*Snapshot, *engine.Pin, error) {
+func (s *Store) pinLatest() (*Snapshot, engine.Pin, error) {
 	for {
 		latest := s.Latest()
 		if pin, err := latest.Pin(); err == nil {
 			return latest, pin, nil
 		}
 		if latest == s.Latest() {
-			return nil, nil, engine.ErrClosed
+			return nil, engine.Pin{}, engine.ErrClosed
 		}
 	}
 }

@@ -61,6 +61,7 @@ func (s *stressedStore) commitHotKeys(t *testing.T, g generator) {
 	s.mutex.Unlock()
 	oldest, _ := s.getVersion(g.IntN(3))
 	s.ExpireBefore(oldest.snapshot)
+	s.RequirePinsBefore(snapshot)
 }
 
 // checkProofs compares proofs of a recent snapshot with the reference. It yields between the reads of one, so that their leaves change form.

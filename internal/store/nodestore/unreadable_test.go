@@ -81,7 +81,7 @@ func TestWaitingRepairDelaysNoExpiryCheckpointOrClose(t *testing.T) {
 		batch := store.NewBatch()
 		batch.Tree("plain", trie.Plain).Put([]byte("key"), trie.NewValue([]byte("value")))
 		_, err := batch.Commit()
-		if requireNoError(t, err); !first.pin.Expire() {
+		if requireNoError(t, err); !first.readers.Expire() {
 			t.Fatal("the repair pins a snapshot while it waits, expected no pin")
 		}
 		requireNoError(t, errors.Join(store.Checkpoint(store.Latest(), nil), store.Close()))
