@@ -202,27 +202,26 @@ func (t *leaseTable) removeExpired(now time.Time) {
 	}
 }
 
-// dropExcessClient takes one client from one lease, and returns true, if the leases that only clients hold keep more deleted
-// data on disk than one state. That is the oldest such lease of the address with the most, so one client's leases end
-// before those of others.
+// dropExcessClient takes one client from its oldest lease, and returns true, if the leases of its address keep more deleted data on disk
+// than one state. So no client ends the lease of another, until all together also keep more than the disk has free. The address with
+// the most leases then loses its oldest. Only the leases that clients alone hold count.
 func (t *leaseTable) dropExcessClient() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	anonymous := slices.DeleteFunc(slices.Clone(t.leases), func(held *lease) bool { return !held.hasOnlyClients() })
-	views, countByHolder, maxCount := make([]*store.View, len(anonymous)), map[any]int{}, 0
+	views, viewsByHolder, maxCount := make([]*store.View, len(anonymous)), map[any][]*store.View{}, 0
 	for index, held := range anonymous {
 		views[index] = held.view
 		for holder := range held.lastUseByHolder {
-			countByHolder[holder]++
-			maxCount = max(maxCount, countByHolder[holder])
+			viewsByHolder[holder] = append(viewsByHolder[holder], held.view)
+			maxCount = max(maxCount, len(viewsByHolder[holder]))
 		}
 	}
-	if !store.ExceedsRetentionLimit(views) {
-		return false
-	}
+	isDiskShort := store.ExceedsRetentionLimit(views) && store.ExceedsFreeSpace(views)
 	for _, held := range anonymous {
 		for holder := range held.lastUseByHolder {
-			if countByHolder[holder] == maxCount {
+			own := viewsByHolder[holder]
+			if own[0] == held.view && (isDiskShort && len(own) == maxCount || store.ExceedsRetentionLimit(own)) {
 				delete(held.lastUseByHolder, holder)
 				return true
 			}

@@ -145,11 +145,21 @@ func TestClientsCannotTakeTheLeasesOfAdmins(t *testing.T) {
 // valueCount values of valueBytes are the state of newRewritingLeaser.
 const valueCount, valueBytes = 20, 100_000
 
+// fixedSpaceFS always reports freeBytes.
+type fixedSpaceFS struct {
+	vfs.FS
+	freeBytes uint64
+}
+
+func (f fixedSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 50, AvailBytes: f.freeBytes}, nil
+}
+
 // newRewritingLeaser returns a function that returns the height of a new lease, after a commit that replaces changedCount values.
-func newRewritingLeaser(t *testing.T) (*leaseTable, func(holder Client, changedCount int) uint64) {
+func newRewritingLeaser(t *testing.T, freeBytes uint64) (*leaseTable, func(holder Client, changedCount int) uint64) {
 	p, publishRoot := newLeasingPipeline(t)
 	var err error
-	p.store, err = store.Open("store", store.Options{FS: vfs.NewMem(), CacheBytes: 1 << 20, SegmentBytes: valueBytes})
+	p.store, err = store.Open("store", store.Options{FS: fixedSpaceFS{vfs.NewMem(), freeBytes}, CacheBytes: 1 << 20, SegmentBytes: valueBytes})
 	requireNoError(t, err)
 	random := rand.NewChaCha8([32]byte{})
 	var height uint64
@@ -170,22 +180,25 @@ func newRewritingLeaser(t *testing.T) (*leaseTable, func(holder Client, changedC
 	}
 }
 
-func TestKnownIssueAnotherLeaseEndsOneThatRetainsAWholeState(t *testing.T) {
-	leases, takeLease := newRewritingLeaser(t)
-	first, second := Client{Address: netip.MustParseAddr("192.0.2.1")}, Client{Address: netip.MustParseAddr("192.0.2.2")}
-	firstHeight := takeLease(first, valueCount)
-	takeLease(second, valueCount)
-	for range 12 {
-		takeLease(Client{IsAdmin: true}, valueCount)
-	}
-	if leases.renewAtHeight(first.getHolder(), firstHeight) != nil {
-		t.Error("the first lease remains, so the known issue is gone")
+// TestLeaseOfAnotherClientEndsOneOnlyOnAFullDisk rewrites the whole state under the leases of two addresses.
+func TestLeaseOfAnotherClientEndsOneOnlyOnAFullDisk(t *testing.T) {
+	for freeBytes, expected := range map[uint64]bool{10 * valueCount * valueBytes: true, valueCount * valueBytes: false} {
+		leases, takeLease := newRewritingLeaser(t, freeBytes)
+		first, second := Client{Address: netip.MustParseAddr("192.0.2.1")}, Client{Address: netip.MustParseAddr("192.0.2.2")}
+		firstHeight := takeLease(first, valueCount)
+		secondHeight := takeLease(second, valueCount)
+		for range 12 {
+			takeLease(Client{IsAdmin: true}, valueCount)
+		}
+		if remains := leases.renewAtHeight(first.getHolder(), firstHeight) != nil; remains != expected || leases.renewAtHeight(second.getHolder(), secondHeight) == nil {
+			t.Errorf("with %d bytes free, the first lease remains: %v, expected %v, and the second in any case", freeBytes, remains, expected)
+		}
 	}
 }
 
 // TestStaggeredLeasesOfClientsRetainOneState rewrites a quarter of the state between two leases of one client, and later all of it.
 func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
-	leases, takeLease := newRewritingLeaser(t)
+	leases, takeLease := newRewritingLeaser(t, 1<<40)
 	admin, client, other := Client{IsAdmin: true}, Client{Address: netip.MustParseAddr("192.0.2.1")}, Client{Address: netip.MustParseAddr("192.0.2.2")}
 	adminHeight := takeLease(admin, valueCount)
 	otherHeight := takeLease(other, 0)
@@ -199,7 +212,8 @@ func TestStaggeredLeasesOfClientsRetainOneState(t *testing.T) {
 	for range 12 {
 		height = takeLease(client, valueCount)
 	}
-	if count := leases.getCount(); count > 3 || leases.renewAtHeight(admin.getHolder(), adminHeight) == nil || leases.renewAtHeight(client.getHolder(), height) == nil {
-		t.Errorf("%d leases remain, expected the admin's, the client's newest, and at most one more", count)
+	if count := leases.getCount(); count > 4 || leases.renewAtHeight(admin.getHolder(), adminHeight) == nil ||
+		leases.renewAtHeight(other.getHolder(), otherHeight) == nil || leases.renewAtHeight(client.getHolder(), height) == nil {
+		t.Errorf("%d leases remain, expected the admin's, the other address's, the client's newest, and at most one more", count)
 	}
 }

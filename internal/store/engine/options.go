@@ -16,7 +16,7 @@ const DefaultCacheBytes = 1 << 30
 
 // Options configures a store. The zero value is valid.
 type Options struct {
-	// CacheBytes bounds the memory of all trees. 0 selects DefaultCacheBytes. A part is for what
+	// CacheBytes bounds the memory of all trees. 0 selects DefaultCacheBytes beside the resident index. A part is for what
 	// only older snapshots hold, which the caller limits through ExpireBefore and IsFull.
 	CacheBytes int64
 	// FS is the file system; nil selects the operating system's. Tests pass vfs.NewMem().

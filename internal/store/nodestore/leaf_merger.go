@@ -71,6 +71,9 @@ func (m *leafMerger) mergeIfNeeded(ctx context.Context) error {
 	if !m.hasShrunkLeaves && !isOverShare || s.cleaner.hasMuchWaiting() {
 		return nil
 	}
+	if s.getFreeBytes()-s.cleaner.measurePendingBytes() < 2*min(maxStepBytes, s.segments.GetStatistics().DiskBytes) { // As in limitCopies.
+		return nil
+	}
 	defer s.cleaner.wake.Send()
 	position := m.position
 	isFinished, err := m.runStep(&position, m.writers.raised)

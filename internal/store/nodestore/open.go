@@ -31,6 +31,7 @@ func OpenContext(ctx context.Context, directory string, options engine.Options) 
 
 // openPartitions loads the partitions that partial selects, or all if that is nil.
 func openPartitions(ctx context.Context, directory string, options engine.Options, partial *partialIndex) (*Store, error) {
+	hasCacheLimit := options.CacheBytes > 0
 	options = resolveOptions(options)
 	segments, err := openSegments(directory, options)
 	if err != nil {
@@ -63,6 +64,10 @@ func openPartitions(ctx context.Context, directory string, options engine.Option
 		s.stopBackground()
 		s.cache.memory.Discard()
 		return nil, errors.Join(fmt.Errorf("open store %q: %w", directory, err), segments.Close())
+	}
+	if !hasCacheLimit {
+		s.cache.limitBytes += s.cache.indexBytes.Load()
+		s.cache.memory.SetLimit(s.cache.limitBytes)
 	}
 	s.raiseLeafLimit()
 	s.workers.Go(func() { s.evictor.run(s.background) })

@@ -79,6 +79,16 @@ func ExceedsRetentionLimit(views []*View) bool {
 	return s.segments.MeasureRemoved(retentions) > maxBytes
 }
 
+// ExceedsFreeSpace reports whether views, which are one or more open views of one store, keep more removed segments than the disk has free.
+func ExceedsFreeSpace(views []*View) bool {
+	retentions := make([]*segment.Retention, len(views))
+	for index, view := range views {
+		retentions[index] = view.retention
+	}
+	segments := views[0].snapshot.store.segments
+	return segments.MeasureRemoved(retentions) > segments.MeasureFreeBytes()
+}
+
 func (v *View) buildRoot(tree *indexlog.Tree) node.Root {
 	subtrees := make([]node.Reference, len(tree.Partitions))
 	for index, partition := range tree.Partitions {

@@ -59,6 +59,9 @@ func NewHeap(limitBytes int64) *Heap {
 	return heap
 }
 
+// SetLimit replaces the argument of NewHeap. No other goroutine may use h meanwhile.
+func (h *Heap) SetLimit(limitBytes int64) { h.limitBytes = limitBytes }
+
 // GetTotalBytes returns the memory that h holds, free blocks included.
 func (h *Heap) GetTotalBytes() int64 { return h.totalBytes.Load() }
 
