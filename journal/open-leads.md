@@ -29,9 +29,8 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 
 | Area | Lead |
 |---|---|
-| Store | A migration needed 1.75 times the state's size, where the manual says 1.5. The cleaner's estimate of parity is too low for records near 500 KB. The commit holds `writerMutex` while half of its leaves load, and no run had that beside a cleaner in its steady state. With the schema of 39b53940 and under 600 MiB, three workloads read 12 to 16% more than that release |
+| Store | The commit holds `writerMutex` while half of its leaves load, and no run had that beside a cleaner in its steady state. With the schema of 39b53940 and under 600 MiB, three workloads read 12 to 16% more than that release |
 | Execution | The fault checker keeps the former pin settings, so it does not run the bundled ones |
-| Full disk | Reads were refused for about 3 s when space returned, and once while it was full. The status says `catching-up` and hides the reason. A full log disk is not trimmed after a later checkpoint |
 | Replication | |
 | Flow control | 31 one-core voters in a write overload had a write p99 of 5 to 10 s, even without reads. The model's cost of a hedge comes from one profile. No test has an uncertified checkpoint whose certificate lies beyond the log, beside `--lost-voters` |
 | Clients | After 7.5 s, a large write can be uploaded again about every 400 ms. A cursor of a page with an offset may be refused without the offset, if the two use different indexes. A change query with `AfterHeight` fails for a collection that has since been dropped. `Outbox.Delete` fails while saves fail. The caller cannot recover a signer's panic |

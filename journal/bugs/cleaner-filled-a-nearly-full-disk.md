@@ -28,9 +28,11 @@ In the last row the log alone outgrows the disk. The old cleaner lasted longer b
 
 ## Open
 
+These three were [fixed later](full-disk-stopped-writes-despite-garbage.md).
+
 - Writes that take half of the free space within `snapshot_retention` still fill the disk, as in the last two rows. Only an earlier expiry of old heights would return the space sooner.
 - The passes of a purge do not have this bound, because it must finish.
-- The next checkpoint makes the copies for a segment of the index, and rewrites more than that segment's live records: 12 times as much in `TestKnownIssueCheckpointCopiesMoreThanACleanedIndexSegmentHolds`.
+- The next checkpoint makes the copies for a segment of the index, and rewrites more than that segment's live records: 12 times as much in one test.
   A store with an index of an eighth of its 23 MB and 4% free fell from 1,073 to 105 KB free in one checkpoint. That may be why the independent test once saw such a state stay full. A voter with 800,000 documents of 100 bytes and 4% free did not fill its disk, before or after.
 
 [A prototype](../prototypes/cleaner-counts-rewritten-partitions.patch) counted each partition with a record in a selected segment whole. It kept 1,017 KB free in that store. In eight other small stores, it prevented the one fall to a quarter of the free space,

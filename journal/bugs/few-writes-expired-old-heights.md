@@ -19,7 +19,7 @@
 
 ## Open: a state that exceeds the cache
 
-Old heights still get a 48th there, and evicted leaves count against it. So about 10 MB of cache misses expire a height in 512 MiB, with no write. `TestKnownIssueEvictionsShortenTheRetentionOfHeights` shows that. No option was built:
+Old heights still get a 48th there, so writes shorten their retention; `TestKnownIssueWritesShortenTheRetentionOfHeights` shows that. Evicted leaves counted against it too, until [the last of these options](../evicted-leaves.md) was built:
 
 | Option | Obstacle |
 |---|---|

@@ -12,6 +12,6 @@ or in the space that the restart itself frees. Reopening only consensus would sa
 **Cost.** A replica that was serving resumes only with 8 MiB free. One that starts on a full disk still serves nothing, because it has not heard from a quorum.
 
 Serving its stored certified root was considered, and not built. Until it has joined consensus, which writes the log, a replica cannot tell its disk from an old copy, or learn that it was removed.
-Such a replica must catch up before it answers, and a full disk cannot store the missing blocks. Its root would also exceed any freshness bound soon. `TestKnownIssueReplicaThatStartsOnAFullDiskServesNothing` shows the refusal.
+Such a replica must catch up before it answers, and a full disk cannot store the missing blocks. Its root would also exceed any freshness bound soon. A [reserve](start-on-a-full-disk-served-nothing.md) now lets it join.
 
 **Test.** `TestReplicaRecoversFromAFullDisk`.

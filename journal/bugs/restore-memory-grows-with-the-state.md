@@ -20,6 +20,6 @@ The same test now has peaks of 95 and 104 MiB, in one run each.
 
 - The manifest and the list of partitions stay in memory. The 9.1 million documents have 821 subtrees, so 2 billion have about 180,000. A synthetic import of 200,000 took 310 MiB, followed by `UpdateKeys`.
   That extrapolates to about 400 MiB on one core, in place of 22 GB, and to more than 160 MiB from about 400 million documents on. A constant bound needs a streamed manifest and state record.
-- The replay of an archive's blocks and takedowns needs all trees, so it still loads the whole index.
+- The replay of an archive's blocks and takedowns needs all trees, so it still loads the whole index. Its cache is [in addition to that](replay-had-no-cache-beside-a-large-index.md).
 
 **Tests.** `TestUpdateKeysEqualsACommitOnTheWholeIndex` and `TestUpdateKeysLoadsOnePartitionAndRefusesOtherChanges` in internal/store/nodestore.

@@ -14,7 +14,7 @@ The same load, at 4,000 writes/s, now takes 746 B a document in one run. That is
 Ending the newest lease was rejected: one old lease would then end all later ones for 12 hours.
 
 **Cost.** An export without a key that outlasts a rewrite of the whole state can end if another one overlaps it.
-An independent test showed that one finished export of another address suffices, because the long one then fills the bound alone. One of the two must end, and the other choice lets one client end all later leases.
-So that stays, and the error of `export` names the cause and `--key`. `TestKnownIssueAnotherLeaseEndsOneThatRetainsAWholeState` shows it.
+An independent test showed that one finished export of another address suffices, because the long one then fills the bound alone.
+The bound now [applies to each address](another-lease-ended-a-long-export.md).
 
 **Test.** `TestStaggeredLeasesOfClientsRetainOneState`.

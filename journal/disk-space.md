@@ -1,0 +1,40 @@
+# Space on a nearly full disk
+
+## Problem
+
+Replicas with equal disks fill them together. A replica that had garbage and an old log to drop still stopped for good, because freeing space takes some: the cleaner copies before it removes,
+the checkpoint that removes a segment first writes every unsaved leaf, and the log starts a segment before it deletes others. Two earlier fixes had only limited the cleaner.
+
+## Design
+
+1. **One account** (`diskSpace`). The free space is that of the file system, less the unsaved leaves and the partitions that the waiting segments make the next checkpoint rewrite. The cleaner, a purge and the merge of leaves spend from it.
+2. **What can be recomputed yields:** old heights, preallocation, and the log before the checkpoint. A commit waits for a checkpoint before that stops fitting.
+3. **A restart is the guarantee.** A store that has just been opened has no unsaved leaf and no reader, so a pass needs space only for its own copies. A reserve file keeps that space from all other writers, other programs included.
+   A restart that frees less than 1 MiB is not repeated for the same garbage.
+
+The first two only make the third rare. No estimate has to be exact.
+
+| Option | Result |
+|---|---|
+| Only the account | Another program can take the last byte, and a follower cannot refuse blocks. Not built |
+| Punch holes in dead records | It needs no copy, but invalidates the parity of every stripe that it touches. Not built |
+| Let the checkpoint stop rewriting partitions at a budget | Each checkpoint could spend half of the rest and free no segment. Not built |
+| Count each partition in a selected segment whole | [Tried earlier](bugs/cleaner-filled-a-nearly-full-disk.md#open), and too high. The estimate now follows the writer: the later records of the chain, and the first only if it is rewritten |
+| Restart only to gain 8 MiB, the largest block | My first version. A voter with 25 MiB live on 40 MiB stopped for good after 18 batches, with 7 MiB of garbage. With 1 MiB it took all 100 |
+| Serve the stored root at a start on a full disk, without consensus | An old copy of the disk would answer before it has caught up |
+| Lend the log's reserve to a replica without a state | Its state sync spent it |
+| Reopen only consensus when space returns | It would spare the reads of the restart. Every stage of the pipeline holds the node, so it was not built. That restart no longer pauses for a second first |
+
+## Measurements
+
+One voter on a tmpfs, with batches of overwrites of random documents, each with a timeout of 6 s. One run each, on a loaded machine. "Before" is 9e84cc87.
+
+| Live; disk, MiB | Batch | Before | After |
+|---|---|---|---|
+| 285; 370 | 40 of 45 KB | Stopped after 23 | All 100, with no error and at least 13 MiB free |
+| 114; 200 | 5,000 of 100 B | | All 60, with no error |
+| 25; 40 | 100 of 8 KB | | All 100, with 7 restarts and 7 timeouts |
+| 285; 320, with the log on another disk | 100 of 45 KB | All 60 from memory, while its checkpoints failed | All 60, with 5 restarts and 3 timeouts |
+
+The last row is a cost. The former version ran without checkpoints until its cache was full of unsaved leaves, and could not have continued after that (from the code).
+A restart freed 23 MB there in 0.7 to 0.9 s. One for 700 GB would free a 32nd of that, and take minutes (calculated).
