@@ -18,6 +18,6 @@ Three runs of that case, each with the three clients side by side on a busy mach
 
 Under more load, all three fail more reads: an exchange then takes longer than the bound.
 
-**Cost.** An endpoint that has recovered is not preferred for a nonce until it answers another request. A suspicion still does not expire, so the nonces can stay at a more distant endpoint while no read is stale.
+**Cost.** An endpoint that has recovered is not preferred for a nonce until it answers another request. [The remaining failures](outdated-reads-retried-at-silent-replicas.md) had another cause.
 
 **Test.** `TestStaleReadSendsNoNonceToASilentEndpoint`, and the vector `silent-nonce`, which both SDKs run.

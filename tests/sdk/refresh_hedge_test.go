@@ -22,8 +22,8 @@ func TestHedgeKeepsFingerprintsThatTheUplinkHasCarried(t *testing.T) {
 	checkLargeRefreshes(t, []expectedRefresh{{0, 1, true}, {1, 2, true}, {1, 2, true}, {1000, 2, false}, {1000, 1, false}})
 }
 
-func TestKnownIssueSilentReplicaMakesTheFirstRefreshDownloadTheWholeProof(t *testing.T) {
-	checkLargeRefreshes(t, []expectedRefresh{{1, 1, false}})
+func TestFirstRefreshGetsADeltaBesideASilentReplica(t *testing.T) {
+	checkLargeRefreshes(t, []expectedRefresh{{1, 2, true}})
 }
 
 func checkLargeRefreshes(t *testing.T, refreshes []expectedRefresh) {

@@ -16,25 +16,42 @@ func (c *call) chooseTarget(now instant) *endpoint {
 	}
 	var best *endpoint
 	var bestRank rank
+	skipsUnreachable := c.maySkipUnreachable()
 	for _, candidate := range c.table.endpoints {
-		if next := c.rankEndpoint(candidate, now); best == nil || slices.Compare(next[:], bestRank[:]) < 0 {
+		if next := c.rankEndpoint(candidate, skipsUnreachable, now); best == nil || slices.Compare(next[:], bestRank[:]) < 0 {
 			best, bestRank = candidate, next
 		}
 	}
 	return best
 }
 
+// maySkipUnreachable reports whether the next attempt need not test whether an endpoint has recovered. Reads wait for the first
+// attempt of a nonce. After an outdated answer only another answer helps, and a majority that responds includes an honest endpoint.
+func (c *call) maySkipUnreachable() bool {
+	if len(c.attempts) == 0 {
+		return c.request.MeasuresTime
+	}
+	if !c.attempts[len(c.attempts)-1].hasFailedAs(Outdated) {
+		return false
+	}
+	var unreachableCount int64
+	for _, target := range c.table.endpoints {
+		unreachableCount += toInteger(target.isUnreachable)
+	}
+	return 2*unreachableCount < int64(len(c.table.endpoints))
+}
+
 // rank orders the endpoints for one call, lexicographically and the best first.
 type rank [10]int64
 
-func (c *call) rankEndpoint(target *endpoint, now instant) rank {
-	// The penalties of the others may be the effect of a late exchange, so they come after the suspicion. It cannot make them unreachable.
+func (c *call) rankEndpoint(target *endpoint, skipsUnreachable bool, now instant) rank {
+	// The penalties of the others may be the effect of a late exchange, so they come after the suspicion.
 	isFirstNonce := c.request.MeasuresTime && len(c.attempts) == 0
 	return rank{
+		toInteger(skipsUnreachable && target.isUnreachable),
 		// Waits use up the honest endpoints, which would send each upload back to one that has dropped it.
 		toInteger(c.upload == nil && c.hasSentRequest(target, now)),
 		c.countUses(target, now),
-		toInteger(isFirstNonce && target.isUnreachable),
 		toInteger(isFirstNonce) * int64(target.suspicionTime),
 		toInteger(!target.isHealthy(c.class, now)),
 		toInteger(!c.table.hasFreeSlot(target, c.class)),

@@ -38,6 +38,8 @@ const (
 	invalidPenalty      = 30 * time.Second
 	maxPenaltyDoublings = 4
 	minBackoff          = 20 * time.Millisecond
+	// suspicionLifetime outlasts the penalties that a late nonce exchange causes, and the read that has met them.
+	suspicionLifetime = 10 * time.Second
 	// maxBackoff is also how long other endpoints are preferred to a busy one.
 	maxBackoff = time.Second
 

@@ -142,10 +142,13 @@ func (t *table) recordSuccess(accepted *attempt, now instant) {
 	l.newestAcceptedStart = max(l.newestAcceptedStart, accepted.start)
 }
 
-// recordClockSource keeps a suspicion that has arisen during the exchange.
+// recordClockSource clears the expired suspicions, and that of the source unless it has arisen during the exchange.
 func (t *table) recordClockSource(accepted *attempt) {
-	if t.clockSource = accepted.target; accepted.target.suspicionTime <= accepted.start {
-		accepted.target.suspicionTime = 0
+	t.clockSource = accepted.target
+	for _, other := range t.endpoints {
+		if other.suspicionTime <= accepted.start-suspicionLifetime || other == accepted.target && other.suspicionTime <= accepted.start {
+			other.suspicionTime = 0
+		}
 	}
 }
 

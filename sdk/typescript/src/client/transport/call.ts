@@ -211,12 +211,13 @@ export class Call<T> {
     if (preferred && attempts.length % 2 === 0 && this.hasFreeSlot(preferred)) return preferred;
     if (request.startsAtLastResponder && attempts.length === 0) return findLeast(table.endpoints, ({ responseTime }) => [-responseTime]);
     const spreadsLoad = attempts.length === 0 && !request.upload && (request.class !== "background" || this.maxAttempts === 1);
+    const skipsUnreachable = this.maySkipUnreachable();
     const getRank = (target: Endpoint) => [
+      Number(skipsUnreachable && target.isUnreachable),
       // Waits use up the honest endpoints, which would send each upload back to one that has dropped it.
       Number(!this.upload && this.hasSentRequest(target, now)),
       this.listUses(target, now).length,
-      // The penalties of the others may be the effect of a late exchange, so they come after the suspicion. It cannot make them unreachable.
-      Number(request.measuresTime === true && attempts.length === 0 && target.isUnreachable),
+      // The penalties of the others may be the effect of a late exchange, so they come after the suspicion.
       request.measuresTime && attempts.length === 0 ? target.suspicionTime : 0,
       Number(!target.isHealthy(request.class, now)),
       Number(!this.hasFreeSlot(target)),
@@ -226,6 +227,17 @@ export class Call<T> {
       -target.responseTime,
     ];
     return (spreadsLoad ? table.chooseActive(request.class, now) : undefined) ?? findLeast(table.endpoints, getRank);
+  }
+
+  /**
+   * Reports whether the next attempt need not test whether an endpoint has recovered. Reads wait for the first attempt of a
+   * nonce. After an outdated answer only another answer helps, and a majority that responds includes an honest endpoint.
+   */
+  private maySkipUnreachable(): boolean {
+    const { attempts, table } = this;
+    if (attempts.length === 0) return this.request.measuresTime === true;
+    if (attempts[attempts.length - 1]?.failureKind !== "outdated") return false;
+    return 2 * table.endpoints.filter(({ isUnreachable }) => isUnreachable).length < table.endpoints.length;
   }
 
   /** Calls that search divide the endpoints among them, because the budget would not take each call through all. */

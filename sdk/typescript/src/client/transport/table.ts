@@ -12,6 +12,8 @@ const LATENCY_WEIGHT = 16;
 const MIN_PENALTY_MS = 200;
 const INVALID_PENALTY_MS = 30_000;
 const MAX_PENALTY_DOUBLINGS = 4;
+/** It outlasts the penalties that a late nonce exchange causes, and the read that has met them. */
+const SUSPICION_LIFETIME_MS = 10_000;
 /** Each call earns 1, so the attempts that the budget pays for add at most 10% to the load after an initial burst. */
 const ATTEMPT_COST = 10;
 export const MAX_BUDGET = 200 * ATTEMPT_COST;
@@ -176,10 +178,11 @@ export class HealthTable {
     if (isLatencySample) lane.latencyMs += (endTime - start - lane.latencyMs) / (lane.latencyMs === 0 ? 1 : LATENCY_WEIGHT);
   }
 
-  /** Keeps a suspicion that has arisen during the exchange. */
+  /** Clears the expired suspicions, and that of the source unless it has arisen during the exchange. */
   recordClockSource({ target, start }: Attempt): void {
     this.clockSource = target;
-    if (target.suspicionTime <= start) target.suspicionTime = -1;
+    for (const other of this.endpoints)
+      if (other.suspicionTime <= (other === target ? start : start - SUSPICION_LIFETIME_MS)) other.suspicionTime = -1;
   }
 
   /** Sends the next nonce elsewhere. A late exchange makes the roots of all other endpoints look stale. */
