@@ -49,6 +49,8 @@ func (p cachedPages) Query(_ context.Context, query Query) (*Result, error) {
 		result.Release()
 		return nil, err
 	}
+	// After an error, the page is only evicted sooner.
+	_ = p.storage.RunLocked(func() error { return p.storage.TouchPage(storage.NewPageKey(&request)) })
 	return result, nil
 }
 

@@ -159,9 +159,12 @@ func (s *Session) readChanges(ctx context.Context, query ChangeQuery, window *in
 			RestoreHeight: result.changes.RestoreHeight, IsBeforeRestore: after.Height < result.changes.RestoreHeight,
 		}
 	}
-	// A reader that has started must get past the drop of one of its collections. Replicas refuse a name that none has ever had.
+	// A reader must get past the drop of one of its collections, which may follow the height at which it starts. Replicas refuse a
+	// name that none has ever had.
 	for _, name := range query.Collections {
-		if _, err := result.schema.FindCollection(name); err != nil && !isResumed {
+		isDrop := func(change changes.Change) bool { return change.Kind == changes.Drop && change.Collection.Name == name }
+		mayPrecedeDrop := query.After != "" && (result.changes.HasMore || slices.ContainsFunc(result.changes.Changes, isDrop))
+		if _, err := result.schema.FindCollection(name); err != nil && !isResumed && !mayPrecedeDrop {
 			return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 		}
 	}

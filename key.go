@@ -74,17 +74,20 @@ func (c *Client) signWithKey(ctx context.Context, key *Key, unsigned *write.Writ
 	return signed, nil
 }
 
-// waitForSigner leaves the signer running if ctx ends first.
+// waitForSigner leaves the signer running if ctx ends first. Until then, its panic continues on the caller's goroutine.
 func (c *Client) waitForSigner(ctx context.Context, key *Key, unsigned write.Write) (*write.Signed, error) {
 	var signed *write.Signed
-	done := make(chan error, 1)
+	err := ErrSignerFailed // It remains if the signer ends its goroutine.
+	done := make(chan any, 1)
 	go func() {
-		var err error
+		defer func() { done <- recover() }()
 		signed, err = manifest.SignWrite(key, &unsigned, c.trust.ClusterID[:])
-		done <- err
 	}()
 	select {
-	case err := <-done:
+	case panicValue := <-done:
+		if panicValue != nil {
+			panic(panicValue)
+		}
 		return signed, err
 	case <-ctx.Done():
 		return nil, ctx.Err()

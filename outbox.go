@@ -140,7 +140,7 @@ func (o *Outbox) Restart(ctx context.Context) error {
 }
 
 // Delete durably discards the pending entries, also if the outbox is damaged. Sequence numbers then start at 1 again.
-// An entry that was already sent can still apply until its write expires.
+// An entry that was already sent can still apply until its write expires. After an error, call it again: entries may be missing.
 func (o *Outbox) Delete(ctx context.Context) error {
 	return o.runAsSender(ctx, func() error { return o.session.storage.RunLocked(o.records.Delete) })
 }

@@ -61,5 +61,4 @@ The limit of `TestHedgesToSilentEndpointsAreBounded` for a large request rose fr
   An epoch's response may be large, so that request has three quarters of its own timeout, which can start late in the read's.
 - Eight faulty endpoints in a row can still fail a call, as eight refusals are final.
 - One liar can still take 7.5 s of a call's 10 s. Only a measured rate of the client's link could lower that.
-- The rules for [a long queue and for overtaken reads](../docs/known-issues.md) are unchanged. Both concern honest replicas.
-- Not tried on a device: React Native on Android has five requests for each host even with TLS, where the SDK allows 64 waits.
+- [Overtaken reads](bugs/watch-starved-reads-of-its-session.md) can still starve. That concerns honest replicas.

@@ -158,6 +158,8 @@ func (s *server) allowOrigin(r *request, origin string) {
 		}
 		r.response.addHeader("Access-Control-Allow-Origin", origin)
 	}
+	// The SDK opens more than four waits only if the browser reports HTTP/2.
+	r.response.addHeader("Timing-Allow-Origin", "*")
 	if r.header.IsOptions() {
 		r.response.addHeader("Access-Control-Allow-Methods", "GET, POST")
 		// A page may add headers for tracing or for a gateway. The wildcard covers all but Authorization.

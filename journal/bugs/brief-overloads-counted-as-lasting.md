@@ -23,6 +23,7 @@ The backoffs are random, so a count below 10 varies by about half between runs.
 - A call that had waited for a leader was too old for a retry at its first refusal. Now the budget pays for it, as for an upload.
 
 **Not fixed.** Behind a load balancer, a client cannot tell one overloaded replica from a cluster that sheds a quarter of its writes. A backoff from 20 ms there gave 5 and 138 failures, which is no gain.
+A budget that each successful write refills by one retry cut the failures of `TestKnownIssueOneRefusingReplicaBehindALoadBalancerFailsWrites` from 192 to 28 of 2,000. It is not kept: in a real overload the retries could then equal the successes, where they are a tenth of the calls now.
 
 **Tests.** `TestBriefOverloadsFailNoWrite`, and the vectors `brief-write-overloads` and `outage-in-a-write-overload`.
 

@@ -20,3 +20,17 @@ The last was worse than the bug that the wait fixed, and [slow change pages](wat
 **Still open.** A read starves if even its retry takes longer than the session's next higher delivery. Comparing only with the height at the call's start would let answers decrease.
 
 **Tests.** `tests/sdk/session_order_test.go`, and "an overtaken read is repeated as a delta" in `sdk/typescript/test/cluster.test.ts`.
+
+## A second attempt: delaying new calls
+
+A prototype in Go held the session's new calls before they sent anything, while one of its reads was retried, for at most a quarter of their timeout. That holds no slot and no receipt.
+Ten simulated reads ran beside a loop of writes that took 0.2 s. Each cell has the failed reads and the slowest write.
+
+| A response takes | No delay | From the read's second loss | From its first |
+|---|---|---|---|
+| 0.5 s | 10; 0.2 s | 0; 1.0 s | 0; 1.0 s |
+| 1 s | 10; 0.2 s | 0; 2.0 s | 0; 2.0 s |
+| 2 s | 10; 0.2 s | 9; 2.7 s | 5; 2.7 s |
+| 3 s | 10; 0.2 s | 10; 2.7 s | 10; 2.7 s |
+
+It is not kept. It leaves the slow links unfixed, makes writes up to 13 times slower, and lets one read stop all calls of a busy session. The last column also fails `TestStalledRetryDelaysNoOtherCallOfItsSession`.

@@ -128,6 +128,10 @@ func generateCertificateVectors(t *testing.T) *vectorFile {
 	add("no certificate and no known height", nil, invalidProof)
 	add("header version 3", flipBits(valid, 0, 2), upgradeRequired)
 	add("another cluster", certifyEdited(s.voters, func(header *certificate.Header) { header.ClusterID[0]++ }).Append(nil), invalidProof)
+	add("another cluster in a later epoch", certifyEdited(s.voters, func(header *certificate.Header) {
+		header.ClusterID[0]++
+		header.Epoch++
+	}).Append(nil), invalidProof)
 	add("another state root", certifyEdited(s.voters, func(header *certificate.Header) { header.StateRoot[0]++ }).Append(nil), invalidProof)
 	add("earlier epoch", certifyEdited(s.voters, func(header *certificate.Header) { header.Epoch-- }).Append(nil), staleRoot)
 

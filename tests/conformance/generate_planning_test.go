@@ -19,6 +19,7 @@ func generatePlanningVectors(t *testing.T) *vectorFile {
 		{"ranked", byRank}, {"both", byRank + "," + byTopic}, {"unique", unique}, {"later_unique", `{"name":"by_rank","fields":["rank"]},` + unique},
 		{"swapped_key", `{"name":"by_l","fields":["topic","l"]}`}, {"after_key", `{"name":"by_key","fields":["topic","k","l","rank"]}`},
 		{"later_countable", byTopic + `,{"name":"counted","fields":["topic"],"countable":true}`},
+		{"wider_countable", byTopic + `,{"name":"counted","fields":["topic","k","l","rank"],"countable":true}`},
 	} {
 		collections = append(collections, fmt.Sprintf(`{"name":%q,"primary_key":["k","l"],"indexes":[%s],"fields":[{"name":"k","type":"int"},`+
 			`{"name":"l","type":"int"},{"name":"topic","type":"int"},{"name":"rank","type":"int"}]}`, collection.name, collection.indexes))
@@ -85,6 +86,9 @@ func generatePlanningVectors(t *testing.T) *vectorFile {
 		}
 	}
 	s.addHonestQuery("offset argument with a later countable index", call{Template: `{"collection":"later_countable",` + topic + `}`, Offset: 1})
+	wider := `{"collection":"wider_countable",` + topic + `}`
+	second := s.addHonestQuery("offset argument with a wider countable index", call{Template: wider, Offset: 1})
+	s.addHonestQuery("cursor of the countable index without its offset", call{Template: wider, Cursor: second.PreviousCursor})
 	s.addQuery("offset argument without a countable index", call{Template: `{"collection":"both",` + topic + `}`, Offset: 1},
 		encodeResponse(s.certify(), must(s.prove(call{Template: `{"collection":"ranked"}`}, 0))), invalidRequest)
 	return s.file

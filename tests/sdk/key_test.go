@@ -141,6 +141,21 @@ func TestSignerThatNeverAnswersHoldsNoCallBeyondItsTimeout(t *testing.T) {
 	})
 }
 
+func TestCallerRecoversThePanicOfASigner(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		signer, session := wrapSigner(generateECDSAKey(t, elliptic.P256())), cluster.openSession(proofjoin.Options{})
+		signer.signMessage = func([]byte, crypto.SignerOpts) ([]byte, error) { panic("signer") }
+		defer func() {
+			if value := recover(); value != "signer" {
+				t.Errorf("the caller recovered %v, expected the signer's panic", value)
+			}
+			_, err := session.Write(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+			requireSuccess(t, err)
+		}()
+		_, _ = session.Write(t.Context(), newSignerKey(t, signer), putProfile("ada", "Ada"))
+	})
+}
+
 func TestSignerKeyRefusesOtherCurvesAndHasNoKeyFile(t *testing.T) {
 	for _, signer := range []crypto.Signer{nil, generateECDSAKey(t, elliptic.P384()), &callbackSigner{publicKey: "text"}} {
 		_, err := proofjoin.NewSignerKey("ada", signer)

@@ -45,6 +45,24 @@ func TestPagesThatFillTheStorageAreDeletedForOtherRecords(t *testing.T) {
 	})
 }
 
+func TestOutboxThatFillsTheStorageCanBeDeleted(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		storage := &hookedStorage{newMemoryStorage(), func(string) error { return nil }}
+		outbox := getOutbox(t, cluster.startApp(storage, proofjoin.Options{}))
+		enqueue(t, outbox, "a", putProfile("ada", "Ada"))
+		enqueue(t, outbox, "b", putProfile("ada", "Ida"))
+		fullCount := len(storage.values)
+		storage.beforeSave = func(string) error {
+			if len(storage.values) >= fullCount {
+				return errDiskFull
+			}
+			return nil
+		}
+		requireSuccess(t, outbox.Delete(t.Context()))
+		requirePending(t, outbox)
+	})
+}
+
 func TestDirectoryStorageLeavesNoTemporaryFile(t *testing.T) {
 	if _, err := os.Stat("/dev/full"); err != nil {
 		t.Skip(err)

@@ -242,6 +242,19 @@ func TestStoredPagesAreEvictedOldestFirst(t *testing.T) {
 	}
 }
 
+func TestPageThatCachedReadsIsNotEvicted(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.startApp(newMemoryStorage(), proofjoin.Options{})
+		query := proofjoin.From("profiles").Where("owner", proofjoin.Equal, proofjoin.Parameter("owner")).Build()
+		requireName(t, session, "")
+		for index := range 300 {
+			_, err := session.Query(t.Context(), query.Bind("owner", fmt.Sprint(index)))
+			requireSuccess(t, err)
+			requireName(t, session.Cached(time.Hour), "")
+		}
+	})
+}
+
 func TestDirectoryStorageReportsAnEmptyFileAsDamage(t *testing.T) {
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		directory := t.TempDir()

@@ -149,6 +149,14 @@ func TestResumedReaderMayNameADroppedCollectionButNoMisspelledOne(t *testing.T) 
 		}
 		requireNoError(t, f.session.WaitForSchemaChange(t.Context()))
 	}
+	for _, limit := range []int{1, 0} {
+		_, err := f.session.ReadChanges(t.Context(), proofjoin.ChangeQuery{After: proofjoin.AfterHeight(page.Height), Collections: query.Collections, Limit: limit})
+		requireNoError(t, err)
+	}
+	afterDrop := proofjoin.ChangeQuery{After: proofjoin.AfterHeight(f.session.Height()), Collections: query.Collections}
+	if _, err := f.session.ReadChanges(t.Context(), afterDrop); !errors.Is(err, proofjoin.ErrInvalidRequest) {
+		t.Errorf("error for a reader that starts after the drop is %v, expected %v", err, proofjoin.ErrInvalidRequest)
+	}
 	query.Collections = []string{"notes", "note"}
 	if _, err := f.session.ReadChanges(t.Context(), query); !errors.Is(err, proofjoin.ErrInvalidRequest) {
 		t.Errorf("error for a misspelled collection is %v, expected %v", err, proofjoin.ErrInvalidRequest)

@@ -339,11 +339,13 @@ func TestQueueStarvesNoWorker(t *testing.T) {
 	}
 }
 
-// In order of arrival, each call would take 1 s.
-func TestKnownIssueLongQueueStarvesReads(t *testing.T) {
+// In order of arrival, each call takes 1 or 4 s.
+func TestLongSteadyQueueStarvesNoWorker(t *testing.T) {
 	t.Parallel()
-	if countFailuresOfWorkers(t, 20*maxInFlight, 0) == 0 {
-		t.Error("no call failed, expected the known issue")
+	for _, workerCount := range []int{20 * maxInFlight, 80 * maxInFlight} {
+		if failureCount := countFailuresOfWorkers(t, workerCount, 0); failureCount > 0 {
+			t.Errorf("%d calls of %d workers failed, expected none", failureCount, workerCount)
+		}
 	}
 }
 

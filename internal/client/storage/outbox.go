@@ -233,7 +233,8 @@ func (o Outbox) RemoveFirst(sequence uint64) error {
 	return errors.Join(o.records.Delete(o.getEntryName(sequence-1)), o.records.Delete(o.getEntryName(sequence)))
 }
 
-// Delete commits an empty head, because only a Save is durable, and then removes the entries if the head was intact.
+// Delete commits an empty head, because only a Save is durable, and then removes the entries if the head was intact. They may
+// have filled the storage, so a failed Save is repeated after their removal.
 //
 // An account has few positions. So an outbox without pending entries, none of whose attempts can still apply, passes its own on.
 func (o Outbox) Delete() error {
@@ -242,9 +243,18 @@ func (o Outbox) Delete() error {
 	if loadErr != nil || head.First < head.Next {
 		empty.RenewPosition()
 	}
-	err := o.SaveHead(empty)
-	for sequence := head.First - 1; loadErr == nil && err == nil && sequence <= head.Next; sequence++ {
-		err = o.records.Delete(o.getEntryName(sequence))
+	saveErr := o.SaveHead(empty)
+	if loadErr != nil {
+		return saveErr
 	}
-	return err
+	// If a failed Save has left the head, no entry may remain without those before it.
+	for end := head.Next + 1; end >= head.First; end-- {
+		if err := o.records.Delete(o.getEntryName(end - 1)); err != nil {
+			return errors.Join(saveErr, err)
+		}
+	}
+	if saveErr != nil {
+		return o.SaveHead(empty)
+	}
+	return nil
 }

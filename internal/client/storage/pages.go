@@ -38,7 +38,7 @@ type Page struct {
 	WallTime, ClusterTime int64
 }
 
-// indexEntry is an element of the index, which lists the pages from the least recently saved. The index is saved before a
+// indexEntry is an element of the index, which lists the pages from the least recently saved or touched. The index is saved before a
 // page, so a slot can hold no page or another one, and each page has its key.
 type indexEntry struct {
 	key        PageKey
@@ -102,6 +102,17 @@ func (r Records) LoadPage(key PageKey) (*Page, error) {
 		return nil, NewDamageError(name, err)
 	}
 	return page, nil
+}
+
+// TouchPage makes the page with key the last to be evicted. It saves the index only for a page in its older half, so that most
+// reads write nothing.
+func (r Records) TouchPage(key PageKey) error {
+	index, err := r.loadIndex()
+	position := slices.IndexFunc(index, func(entry indexEntry) bool { return entry.key == key })
+	if position < 0 || position >= len(index)/2 {
+		return err
+	}
+	return r.saveIndex(slices.Concat(index[:position], index[position+1:], index[position:position+1]))
 }
 
 func (p *Page) encode(key PageKey) []byte {

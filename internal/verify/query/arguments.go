@@ -125,7 +125,12 @@ func (e *Executor) Bind(plan *Plan, arguments, cursor []byte) error {
 		err = page.checkOffset(e.pageOffset, len(page.excludes) > 0)
 	}
 	if err == nil {
-		e.cursor, err = page.decodeCursor(e.store(cursor))
+		// A page with an offset returns a position in the countable index, which may have other columns.
+		if e.cursor, err = page.decodeCursor(e.store(cursor)); err != nil && plan.offsetPlan != nil {
+			if _, err := plan.offsetPlan.getPage().decodeCursor(cursor); err == nil {
+				return e.Bind(plan.offsetPlan, arguments, cursor)
+			}
+		}
 	}
 	if err == nil && arguments[0] == queryVersion1 && page.hasNullableReading(e.cursor) {
 		err = fmt.Errorf("%w: cursor may predate the change that made index %q sparse", ErrAmbiguous, page.index.Tree)

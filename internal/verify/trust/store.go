@@ -61,6 +61,10 @@ func (s *Store) VerifyCertificate(data []byte) (*certificate.Certificate, error)
 	if err != nil {
 		return nil, err
 	}
+	// The epoch of another cluster would pass for an earlier or a later one.
+	if actual := decoded.Header.ClusterID; actual != s.ClusterID {
+		return nil, fmt.Errorf("%w: cluster id is %s, expected %s", certificate.ErrInvalid, actual, s.ClusterID)
+	}
 	current := s.current.Load()
 	if err := current.checkHeader(&decoded.Header); err != nil {
 		return nil, err

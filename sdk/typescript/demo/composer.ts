@@ -1,7 +1,7 @@
 import { generateId } from "../src/index.js";
 import { findElement } from "./dom.js";
 import type { ErrorList } from "./error_list.js";
-import type { PostDraft } from "./protocol.js";
+import { InvalidRequestError, type PostDraft } from "./protocol.js";
 
 /** The form for new posts. A submission takes the text out of the form at once, so that no reply can erase later typing. */
 export class Composer {
@@ -46,7 +46,7 @@ export class Composer {
     } catch (error) {
       if (!this.unconfirmed.has(draft)) return;
       this.errors.show(actionId, `Not confirmed: “${draft.text}”`, error, {
-        Retry: () => this.sendDraft(draft),
+        ...(!(error instanceof InvalidRequestError) && { Retry: () => this.sendDraft(draft) }),
         Dismiss: () => undefined,
       });
     }

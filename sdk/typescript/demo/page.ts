@@ -5,7 +5,7 @@ import { renderAttackResult } from "./attack_result.js";
 import { Composer } from "./composer.js";
 import { createElement, findElement } from "./dom.js";
 import { ErrorList } from "./error_list.js";
-import type { Attack } from "./protocol.js";
+import { type Attack, InvalidRequestError } from "./protocol.js";
 import { formatRoute, getRouteLabel, parseRoute, type Route } from "./route.js";
 import { PRELOAD_PIXELS, Timeline } from "./timeline.js";
 import { TimelineHistory } from "./timeline_history.js";
@@ -59,6 +59,10 @@ function createTimeline(): Timeline {
 /** The page trusts only the cluster that it was loaded with, so it leaves the change to another one to the visitor. */
 function showReadError(error: unknown): void {
   if (isClusterReplaced) return;
+  if (error instanceof InvalidRequestError) {
+    errors.show("read", "This feed's address is invalid.", error);
+    return;
+  }
   errors.show("read", "The feed could not be verified. Retrying…", error);
   void callWorker("fetchClusterId").then(
     (servedId) => {

@@ -48,4 +48,7 @@ export interface WorkerRequest {
   readonly parameters: unknown[];
 }
 
-export type WorkerReply = { readonly value: unknown } | { readonly error: string };
+export type WorkerReply = { readonly value: unknown } | { readonly error: string; readonly isInvalidRequest: boolean };
+
+/** No retry of the call can succeed. */
+export class InvalidRequestError extends Error {}

@@ -1,7 +1,7 @@
 import { createElement } from "./dom.js";
 import { PageView } from "./page_view.js";
 import type { LikeHandler } from "./post_view.js";
-import type { VerifiedPage } from "./protocol.js";
+import { InvalidRequestError, type VerifiedPage } from "./protocol.js";
 
 /** How far below the viewport the next page is loaded. */
 export const PRELOAD_PIXELS = 600;
@@ -29,6 +29,8 @@ export class Timeline {
   private readonly pages: PageView[] = [];
   /** Settles when the last requested refresh has. */
   private queue = Promise.resolve();
+  /** Unless undefined, the feed's request is invalid, and is not sent again. */
+  private finalError: InvalidRequestError | undefined;
   readonly element = createElement("div", {});
 
   constructor(private readonly options: TimelineOptions) {}
@@ -36,8 +38,10 @@ export class Timeline {
   refresh(): Promise<void> {
     return (this.queue = this.queue.then(async () => {
       try {
+        if (this.finalError) throw this.finalError;
         await this.readPages();
       } catch (error) {
+        if (error instanceof InvalidRequestError) this.finalError = error;
         if (this.element.isConnected) this.options.onError(error);
       }
       if (this.element.isConnected) this.updateStatus();
@@ -48,7 +52,7 @@ export class Timeline {
   updateStatus(): void {
     const areFresh = this.pages.map(({ proof }) => proof.updateAge());
     const isEndProven = areFresh.at(-1) && !this.pages.at(-1)?.nextCursor;
-    this.options.endMarker.textContent = isEndProven ? "The end of this feed is proven too." : "Verifying…";
+    this.options.endMarker.textContent = isEndProven ? "The end of this feed is proven too." : this.finalError ? "" : "Verifying…";
   }
 
   /**

@@ -1,5 +1,5 @@
 // Runs the SDK off the page's thread, where a pairing would block scrolling and typing.
-import { getMessage } from "../src/errors.js";
+import { getMessage, hasErrorCode } from "../src/errors.js";
 import {
   Client,
   type ClusterManifest,
@@ -38,12 +38,14 @@ interface Config {
 
 class SocialApp implements WorkerApi {
   private readonly endpoints: string[];
+  private readonly client: Client;
   private readonly session: Session;
   private key: Key = generateKey("");
 
   constructor(private readonly config: Config) {
     this.endpoints = config.cluster.voters.map(({ replica }) => `${location.origin}/replicas/${replica}`);
-    this.session = new Client(config.cluster, { ...CLIENT_OPTIONS, endpoints: this.endpoints }).createSession();
+    this.client = new Client(config.cluster, { ...CLIENT_OPTIONS, endpoints: this.endpoints });
+    this.session = this.client.createSession();
   }
 
   describeApp() {
@@ -80,7 +82,9 @@ class SocialApp implements WorkerApi {
     const onFailure = (endpoint: string, { code, message }: ProofjoinError) =>
       refusals.push({ replica: endpoints.indexOf(endpoint), code, message });
     const expectedSchema = await this.session.fetchSchema();
-    const client = new Client(this.config.cluster, { ...CLIENT_OPTIONS, endpoints, expectedSchema, onFailure });
+    // Until its nonce exchange has ended, a client with a fast clock would find every replica lagging.
+    const clock = { getWallTime: () => this.client.estimateTime().getTime(), getMonotonicTime: () => performance.now() };
+    const client = new Client(this.config.cluster, { ...CLIENT_OPTIONS, endpoints, expectedSchema, onFailure, clock });
     const page = await this.readFrom(client.restoreSession(this.session.save()), endpoints, query).finally(client.close.bind(client));
     return { ...page, attack, refusals };
   }
@@ -110,7 +114,7 @@ async function handleRequest({ method, parameters }: WorkerRequest): Promise<Wor
     const api = (await app) as Record<keyof WorkerApi, (...parameters: never[]) => Promise<unknown>>;
     return { value: await api[method](...(parameters as never[])) };
   } catch (error) {
-    return { error: getMessage(error) };
+    return { error: getMessage(error), isInvalidRequest: hasErrorCode(error, "invalid_request") };
   }
 }
 

@@ -1,4 +1,4 @@
-import type { WorkerApi, WorkerReply, WorkerRequest } from "./protocol.js";
+import { InvalidRequestError, type WorkerApi, type WorkerReply, type WorkerRequest } from "./protocol.js";
 
 const worker = new Worker(new URL("worker.js", import.meta.url), { type: "module" });
 
@@ -11,7 +11,7 @@ export function callWorker<Method extends keyof WorkerApi>(
   return new Promise((resolve, reject) => {
     port1.onmessage = ({ data }: MessageEvent<WorkerReply>) => {
       port1.close();
-      if ("error" in data) reject(new Error(data.error));
+      if ("error" in data) reject(new (data.isInvalidRequest ? InvalidRequestError : Error)(data.error));
       else resolve(data.value as never);
     };
   }) as ReturnType<WorkerApi[Method]>;

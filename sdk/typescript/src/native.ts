@@ -5,6 +5,9 @@ import type { DeletedPost, FeedQuery, Post } from "./social.js";
 import { encodeJson, parseJson } from "./verifier/json.js";
 import type { Operation } from "./write/operation.js";
 
+/** Finds each number that a double may round, but not the digits within a hexadecimal string. */
+const LONG_INTEGER_PATTERN = /(?:^|[\s:,[])-?\d{16}/;
+
 /** The three functions of docs/spec/mobile.md. The module holds the session and the key, and runs the calls of `start` in order. */
 export interface NativeModule {
   start(method: string, argumentsJson: string): number | Promise<number>;
@@ -170,7 +173,7 @@ export class NativeSession {
         if (error && !signal?.aborted) throw new NativeError(error);
         if (!value) return;
         // The engine's parser is much faster, but rounds an integer of 16 digits or more.
-        yield (/\d{16}/.test(value) ? parseJson(value, "the value") : JSON.parse(value)) as T;
+        yield (LONG_INTEGER_PATTERN.test(value) ? parseJson(value, "the value") : JSON.parse(value)) as T;
       }
     } finally {
       signal?.removeEventListener("abort", cancel);

@@ -91,6 +91,26 @@ test("each lie is refused, and the retry shows the true page", () =>
     await page.locator(".proof .refusal").waitFor({ state: "detached" });
   }));
 
+test("with a fast clock, only the lying replica is refused", () =>
+  useBlankPage(DESKTOP, async (page) => {
+    await page.route("**/worker.js", async (route) => {
+      const response = await route.fetch();
+      await route.fulfill({ response, body: `Date.now = ((now) => () => now() + 8000)(Date.now);${await response.text()}` });
+    });
+    await page.goto(demo.match);
+    await page.locator(".verdict").waitFor();
+    await page.getByText("Omit", { exact: true }).click();
+    await page.locator(".refusal:visible").first().waitFor();
+    assert.deepEqual(await page.locator("#attack-result strong").allTextContents(), ["✕ Refused replica 0: invalid proof"]);
+  }));
+
+test("the page does not retry the request of an invalid feed", () =>
+  usePage(DESKTOP, async (page) => {
+    await page.goto(`${demo.match}#topic=${"x".repeat(600)}`);
+    await page.getByRole("alert").filter({ hasText: "This feed's address is invalid." }).waitFor();
+    await openFeed(page, "Mine");
+  }));
+
 test("a phone shows markup as text and right-to-left text from the right, without overflow", () =>
   usePage(PHONE, async (page) => {
     await page.screenshot({ path: "build/screenshots/phone.png" });
@@ -192,6 +212,10 @@ test("after lost replies, neither Retry nor retyping duplicates a post, and late
     await waitForRefresh(page);
     await page.screenshot({ path: "build/screenshots/phone-errors.png" });
     assert.match(await firstError.innerText(), /Not confirmed: “First lost reply”.*unknown outcome/s);
+    const [firstId, secondId] = await Promise.all(
+      [firstError, secondError].map(async (error) => /[0-9a-f]{8}/.exec(await error.innerText())?.[0]),
+    );
+    assert.notEqual(firstId, secondId);
     await page.unrouteAll({ behavior: "wait" });
     const receipt = page.getByText("The receipt is verified");
     await page.getByRole("alert").filter({ hasText: "a like" }).getByRole("button", { name: "Retry" }).click();

@@ -483,6 +483,24 @@ test("a write may leave a dropped field absent, and does not skip one that is de
   await assert.rejects(writeScore("update", null), { reason: "invalid_document" });
 });
 
+test("a reader of changes that starts at a height gets the later drop of its collection", async () => {
+  await addCollection("doomed", {});
+  const after = adminSession.height;
+  const schema = JSON.parse(await adminSession.fetchSchema()) as { collections: CollectionDefinition[] };
+  const collections = schema.collections.filter(({ name }) => name !== "doomed");
+  await adminSession.write(admin, [{ kind: "set_schema", schemaJson: JSON.stringify({ ...schema, collections, drop: ["doomed"] }) }]);
+  await adminSession.waitForSchemaChange();
+  const { changes } = await adminSession.readChanges({ after, collections: ["doomed"] });
+  assert.ok(changes.some(({ kind }) => kind === "drop"));
+  await assert.rejects(adminSession.readChanges({ after: adminSession.height, collections: ["doomed"] }), { code: "invalid_request" });
+});
+
+test("the text of a timestamp parameter above 512 bytes is an invalid request", async () => {
+  const query = from("posts").where("topic", "eq", "go").where("created_at", "lt", parameter("time")).orderBy("created_at").build();
+  await adminSession.query(query.bind("time", "2030-01-01T00:00:00Z"));
+  await assert.rejects(adminSession.query(query.bind("time", `2030-01-01T00:00:00.${"0".repeat(600)}Z`)), { code: "invalid_request" });
+});
+
 test("a schema change can remove the last write rule", async () => {
   await addCollection("tokens", { text: "string" });
   for (const write of [{ rules: [{ field: "text", pattern: "[a-z]+" }] }, {}])

@@ -57,6 +57,19 @@ async function simulateCall(
   return { isAnswered: (await Promise.all(outcomes)).every(Boolean), requestCount };
 }
 
+test("a fixed number of callers whose queue is two seconds long fail no read", async (context) => {
+  const advanceTime = mockTime(context);
+  const fetch: Fetch = () => new Promise((resolve) => setTimeout(resolve, 500, new Response("valid")));
+  const pool = createPool(["http://r0"], fetch, Infinity);
+  Object.assign(pool.options, { maxInFlight: 4 });
+  const prepare = () => ({ body: new Uint8Array(100), verify: () => Promise.resolve(true) });
+  const runCaller = async () => {
+    while (performance.now() < 3 * TIMEOUT_MS)
+      await pool.call({ class: "read", path: "/v1/query", prepare }, new Deadline(TIMEOUT_MS, undefined));
+  };
+  await Promise.all([...Array.from({ length: 16 }, runCaller), advanceTime(5 * TIMEOUT_MS)]);
+});
+
 // If almost half of many endpoints are silent, over 0.1% of the calls begin with nine of those.
 for (const requestClass of ["read", "write", "background"] as const) {
   test(`a call of the class ${requestClass} outlasts 11 silent endpoints`, async (context) => {

@@ -86,6 +86,17 @@ test("entries keep the order of their calls, and stay until their outcomes are h
   assert.deepEqual([outcomes, await session.listPending("admin"), post && !post.deleted && post.text], [["x", "y", "zcanceled"], [], "y"]);
 });
 
+test("a long integer is exact, and the digits of a certificate leave the engine's parser in use", async (context) => {
+  const readPage = async (value: string) => {
+    const module = { start: () => 1, next: () => Promise.resolve([value, ""] as const), cancel: () => undefined };
+    return (await new NativeSession(module).query<unknown>({ template: "{}" })).page;
+  };
+  assert.deepEqual(await readPage('{"page":[9007199254740993,{"a":-9007199254740993}]}'), [9007199254740993n, { a: -9007199254740993n }]);
+  const parse = context.mock.method(JSON, "parse");
+  await readPage(`{"page":[],"info":{"certificate":"${"0".repeat(32)}ab"}}`);
+  assert.equal(parse.mock.callCount(), 1);
+});
+
 test("the entry point loads no cryptography", () => {
   const { metafile } = buildSync({ entryPoints: ["src/native.ts"], bundle: true, write: false, metafile: true, treeShaking: false });
   assert.deepEqual(

@@ -1,6 +1,10 @@
 // Chromium, which uses HTTP/2, and Node against a cluster with TLS whose replica in use stops responding.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer, request } from "node:https";
+import type { AddressInfo } from "node:net";
 import { after, afterEach, test } from "node:test";
 import { promisify } from "node:util";
 import { buildSync } from "esbuild";
@@ -43,4 +47,29 @@ test("Chromium uses HTTP/2, and leaves a paused replica", async (context) => {
   const { names, durationMs } = await page.evaluate<Outcome>(`${bundle?.text ?? ""}; scenario.runScenario(${ARGUMENTS}, pauseReplica)`);
   context.diagnostic(`the calls after the pause took ${Math.round(durationMs)} ms`);
   assert.deepEqual([names, [...protocols]], [["small", "large"], ["h2"]]);
+});
+
+test("a page of another origin opens more than four waits only over HTTP/2", { timeout: 120_000 }, async (context) => {
+  const [pageOrigin = "", replica = ""] = manifest.endpoints ?? [];
+  const cert = readFileSync(certificatePath);
+  const http1Proxy = createServer({ cert, key: readFileSync(certificatePath.replace(/cert.pem$/, "key.pem")) }, (incoming, outgoing) => {
+    const forwarded = request(`${replica}${incoming.url ?? ""}`, { method: "POST", headers: incoming.headers, ca: cert }, (reply) =>
+      reply.pipe(outgoing.writeHead(reply.statusCode ?? 502, reply.headers)),
+    );
+    outgoing.on("close", () => forwarded.destroy());
+    incoming.pipe(forwarded.on("error", () => outgoing.destroy()));
+  }).listen(0, "127.0.0.1");
+  await once(http1Proxy, "listening");
+  const browser = await launchChromium();
+  context.after(() => browser.close().then(() => http1Proxy.close()));
+  const [bundle] = buildSync({ entryPoints: ["test/tls_scenario.ts"], bundle: true, globalName: "scenario", write: false }).outputFiles;
+  for (const [endpoint, expectedCount] of [
+    [replica, 8],
+    [`https://127.0.0.1:${(http1Proxy.address() as AddressInfo).port}`, 4],
+  ] as const) {
+    const page = await browser.newPage({ ignoreHTTPSErrors: true });
+    await page.goto(`${pageOrigin}/ready`);
+    const call = `scenario.countWaits(${JSON.stringify(manifest)}, ${JSON.stringify(endpoint)}, ${expectedCount})`;
+    assert.equal(await page.evaluate<number>(`${bundle?.text ?? ""}; ${call}`), expectedCount);
+  }
 });

@@ -24,3 +24,26 @@ export async function runScenario(manifest: ClusterManifest, keyText: string, pa
   client.close();
   return { names: results.map(({ page }) => page["name"]), durationMs: performance.now() - startTime };
 }
+
+/** Starts 8 watches, and returns the number of their waits once that is `expectedCount` and a further read has succeeded. */
+export async function countWaits(manifest: ClusterManifest, endpoint: string, expectedCount: number): Promise<number> {
+  let [waitCount, readCount] = [0, 0];
+  const countRequests = (url: string, init: RequestInit) => {
+    if (url.includes("/v1/wait")) waitCount++;
+    if (url.includes("/v1/query")) readCount++;
+    return fetch(url, init).finally(() => url.includes("/v1/wait") && waitCount--);
+  };
+  const client = new Client(manifest, { endpoints: [endpoint], fetch: countRequests, timeoutMs: 30_000, maxWaitMs: 30_000 });
+  const query = from("profiles").where("owner", "eq", "nobody").build<Row>();
+  const watches = Array.from({ length: 8 }, () => client.createSession().watch(query));
+  await Promise.all(watches.map((answers) => answers.next()));
+  const endings = Promise.allSettled(watches.map((answers) => answers.next()));
+  // A watch that polls keeps reading.
+  for (readCount = 0; waitCount < expectedCount || (waitCount < watches.length && readCount < 16);)
+    await new Promise((resolve) => setTimeout(resolve, 50));
+  await client.createSession().query(query);
+  const finalCount = waitCount;
+  client.close();
+  await endings;
+  return finalCount;
+}

@@ -16,18 +16,40 @@ const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
 /**
  * A browser queues the requests to an endpoint beyond 6 connections of HTTP/1.1, or beyond the streams of its one connection
- * of HTTP/2, which needs TLS and should allow at least 100. Waits leave a third of those to other calls, and the excess polls.
+ * of HTTP/2, which needs TLS and should allow at least 100. React Native on Android allows 5 requests with either protocol.
+ * Waits leave some of those to other calls, and the excess polls.
  */
 const MAX_BROWSER_WAIT_COUNT = 4;
-const MAX_BROWSER_TLS_WAIT_COUNT = 64;
+const MAX_MULTIPLEXED_WAIT_COUNT = 64;
 
 /** Counts the waits of all clients, which share a browser's connections. */
 let openWaitCount = 0;
 
+/** Whether the last response of each origin came by HTTP/2 or later, as far as the browser has told. */
+let multiplexingByOrigin: Map<string, boolean> | undefined;
+
+/** A browser reveals the protocol of another origin only if its response has `Timing-Allow-Origin`. */
+function observeProtocols(): Map<string, boolean> {
+  const observed = new Map<string, boolean>();
+  if (typeof PerformanceObserver === "undefined") return observed;
+  new PerformanceObserver((list) => {
+    for (const { name, nextHopProtocol } of list.getEntries() as PerformanceResourceTiming[])
+      if (nextHopProtocol && name.includes("/v1/")) observed.set(getOrigin(name), /^h[23]/.test(nextHopProtocol));
+  }).observe({ type: "resource", buffered: true });
+  return observed;
+}
+
+function getOrigin(url: string): string {
+  return new URL(url).origin;
+}
+
 function getMaxWaitCount(endpoints: readonly Endpoint[]): number {
   // Pages, workers and React Native have one of these. Servers open any number of connections.
   if (!("XMLHttpRequest" in globalThis || "importScripts" in globalThis)) return Infinity;
-  return endpoints.every(({ url }) => /^https:/i.test(url)) ? MAX_BROWSER_TLS_WAIT_COUNT : MAX_BROWSER_WAIT_COUNT;
+  const observed = (multiplexingByOrigin ??= observeProtocols());
+  if (observed.size === 0 || !endpoints.every(({ url }) => /^https:/i.test(url))) return MAX_BROWSER_WAIT_COUNT;
+  const flags = endpoints.map(({ url }) => observed.get(getOrigin(url)));
+  return flags.includes(true) && !flags.includes(false) ? MAX_MULTIPLEXED_WAIT_COUNT : MAX_BROWSER_WAIT_COUNT;
 }
 
 /** Delays the repetitions of one read. What a replica says only decides when the next verified read starts. */

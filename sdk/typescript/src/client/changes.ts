@@ -149,8 +149,10 @@ export async function readChangePage(
     if (request.after && comparePositions(request.after, start) < 0)
       throw new PrunedError(after ?? "", formatPosition(start, clusterId), oldest, restoreHeight, request.after.height < restoreHeight);
     const { records, end, hasMore } = readChanges(proof, schema, height, request.after ?? start, request);
-    // A reader that has started must get past the drop of one of its collections.
-    if (!text.includes(".")) for (const name of collections) schema.getCollection(name);
+    // A reader must get past the drop of one of its collections, which may follow the height at which it starts.
+    const mayPrecedeDrop = (name: string) =>
+      text !== "" && (hasMore || records.some(({ kind, collection }) => kind === "drop" && collection.name === name));
+    if (!text.includes(".")) for (const name of collections) if (!mayPrecedeDrop(name)) schema.getCollection(name);
     return {
       changes: records.map((record) => convertRecord(record, clusterId)),
       position: formatPosition(end, clusterId),

@@ -1,6 +1,7 @@
 // The arguments and the cost of one request, as in docs/spec/query.md.
 import type { Binary } from "../bytes.js";
 import { rejectRequest } from "../errors.js";
+import { MAX_OPERAND_BYTES } from "../verifier/document.js";
 import { encodeOperand } from "./condition.js";
 import { type Cursor, decodeCursor } from "./cursor.js";
 import { checkOffset, type Plan } from "./plan.js";
@@ -30,6 +31,8 @@ export class Binding {
     }
     for (const [name, type] of plan.parameters) {
       const texts = input.parameters.get(name) ?? rejectRequest(`parameter ${name} is not bound`);
+      // Replicas limit the text, which for a timestamp or an integer is longer than the value.
+      if (texts.some(({ length }) => length > MAX_OPERAND_BYTES)) rejectRequest(`parameter ${name} has over ${MAX_OPERAND_BYTES} bytes`);
       this.parameters.set(name, encodeOperand(texts, type, `parameter ${name}`));
     }
     if (input.offset) checkOffset(plan.page, "query");

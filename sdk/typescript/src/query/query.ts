@@ -109,7 +109,18 @@ export class Query<Page = Row[]> {
 
   /** @internal Throws `invalid_request` unless the query is valid for `schema`. */
   createBinding(schema: Schema): Binding {
-    return new Binding(this.compiled.getPlan(schema, Boolean(this.input.offset)), this.getArguments());
+    const bind = (hasOffset: boolean) => new Binding(this.compiled.getPlan(schema, hasOffset), this.getArguments());
+    try {
+      return bind(Boolean(this.input.offset));
+    } catch (error) {
+      // A page with an offset returns a position in the countable index, which may have other columns.
+      if (this.input.offset || this.input.cursor === "") throw error;
+      try {
+        return bind(true);
+      } catch {
+        throw error;
+      }
+    }
   }
 
   /** An encoded offset of 0 means the template's, so only a cursor can replace that with 0. */

@@ -1,6 +1,6 @@
 import { areBytesEqual } from "../bytes.js";
 import type { CryptoProvider } from "../crypto.js";
-import { ProofjoinError } from "../errors.js";
+import { ProofjoinError, rejectProof } from "../errors.js";
 import { advanceEpoch, type Header, type SignerSet, verifyCertificate } from "./certificate.js";
 import { decodeCertificate, type EncodedCertificate } from "./conflict.js";
 import { History } from "./history.js";
@@ -50,7 +50,9 @@ export class TrustStore {
 
   async verifyCertificate(data: Uint8Array): Promise<CertifiedHeader> {
     const certificate = decodeCertificate(data);
-    const { height, epoch, bytes } = certificate.header;
+    const { clusterId, height, epoch, bytes } = certificate.header;
+    // The epoch of another cluster would pass for an earlier or a later one.
+    if (clusterId !== this.manifest.cluster_id) rejectProof(`the header is of cluster ${clusterId}, expected ${this.manifest.cluster_id}`);
     const cached = this.headers.get(height);
     if (cached && areBytesEqual(cached.bytes, bytes)) {
       this.history.checkConflict();
