@@ -33,4 +33,4 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 | Execution | The fault checker keeps the former pin settings, so it does not run the bundled ones |
 | Replication | |
 | Flow control | 31 one-core voters in a write overload had a write p99 of 5 to 10 s, even without reads. The model's cost of a hedge comes from one profile. No test has an uncertified checkpoint whose certificate lies beyond the log, beside `--lost-voters` |
-| Clients | After 7.5 s, a large write can be uploaded again about every 400 ms. A cursor of a page with an offset may be refused without the offset, if the two use different indexes. A change query with `AfterHeight` fails for a collection that has since been dropped. `Outbox.Delete` fails while saves fail. The caller cannot recover a signer's panic |
+| Clients | With one or two endpoints, a large write without a receipt is uploaded again about every 400 ms in the last quarter of its timeout. When a blocked HTTP/2 connection is closed, each of its waiting requests dials, which took about 40 TLS handshakes in a test |

@@ -349,6 +349,14 @@ func TestLongSteadyQueueStarvesNoWorker(t *testing.T) {
 	}
 }
 
+// In order of arrival, each call would take 6 s.
+func TestKnownIssueQueueAboveHalfTheTimeoutStarvesReads(t *testing.T) {
+	t.Parallel()
+	if countFailuresOfWorkers(t, 120*maxInFlight, 0) == 0 {
+		t.Error("no call failed, expected the known issue")
+	}
+}
+
 // An overload is lasting only if its refusals continue for 3 s. Each phase lasts until its end, and then the replicas are healthy.
 func TestBriefOverloadsFailNoWrite(t *testing.T) {
 	t.Parallel()
