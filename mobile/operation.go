@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/proofjoin/proofjoin"
 )
@@ -78,6 +79,8 @@ func unwrapJSONFields(fields map[string]any) error {
 			if err := unwrapJSONFields(object); err != nil {
 				return err
 			}
+		case isText && strings.TrimSpace(text) == "null":
+			return fmt.Errorf("field %q has the JSON text null, which no field can store; pass null itself for an absent field", name)
 		case isText && len(object) == 1:
 			fields[name] = json.RawMessage(text)
 		default:

@@ -10,4 +10,4 @@
 
 **Cost.** A response to a page has one more header. With replicas of 39b53940 at another origin, and in React Native, the watches beyond four poll.
 
-**Test.** "a page of another origin opens more than four waits only over HTTP/2" in tls.test.ts, in Chromium. It has not run on a device.
+**Test.** "a page of another origin opens more than four waits only over HTTP/2…" in tls.test.ts, in Chromium. It has not run on a device.

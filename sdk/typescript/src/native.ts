@@ -1,9 +1,11 @@
 // The Go SDK behind a native module, for React Native. This entry point verifies nothing, and loads no cryptography.
+import { rejectRequest } from "./errors.js";
 import type { Row } from "./query/result.js";
 import type { Scalar, Template } from "./query/template.js";
 import type { DeletedPost, FeedQuery, Post } from "./social.js";
-import { encodeJson, parseJson } from "./verifier/json.js";
+import { encodeJson, isObject, parseJson } from "./verifier/json.js";
 import type { Operation } from "./write/operation.js";
+import { copyOperation } from "./write/operation_shape.js";
 
 /** Finds each number that a double may round, but not the digits within a hexadecimal string. */
 const LONG_INTEGER_PATTERN = /(?:^|[\s:,[])-?\d{16}/;
@@ -118,7 +120,7 @@ export class NativeSession {
     return this.stream("watch_feed", query, signal);
   }
 
-  write(operations: readonly Operation[]): Promise<NativeReceipt> {
+  async write(operations: readonly Operation[]): Promise<NativeReceipt> {
     return this.call("write", { operations: operations.map(encodeOperation) });
   }
 
@@ -131,7 +133,7 @@ export class NativeSession {
   }
 
   /** Resolves to the entry's sequence number once it is durable. */
-  enqueue(account: string, label: string, operations: readonly Operation[]): Promise<number> {
+  async enqueue(account: string, label: string, operations: readonly Operation[]): Promise<number> {
     return this.call("enqueue", { account, label, operations: operations.map(encodeOperation) });
   }
 
@@ -186,6 +188,16 @@ function encodeQuery(query: NativeQuery): object {
   return { ...query, template: typeof query.template === "string" ? query.template : encodeJson(query.template) };
 }
 
-function encodeOperation(operation: Operation): object {
+/** JSON would drop an inherited member, a function or a symbol, and cannot tell a rounded integer from an exact one. */
+function encodeOperation(input: Operation): object {
+  const operation = copyOperation(input);
+  if ("fields" in operation) {
+    const expected = isObject(operation.if) ? operation.if.unchanged : {};
+    for (const [name, value] of [...Object.entries(operation.fields), ...Object.entries(expected)]) {
+      const isRounded = typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER;
+      if (isRounded) rejectRequest(`field ${name} is the number ${value}, expected a safe integer or a bigint`);
+      if (typeof value === "function" || typeof value === "symbol") rejectRequest(`field ${name} is a ${typeof value}, expected a value`);
+    }
+  }
   return "recoveryKey" in operation ? { ...operation, recoveryKey: undefined, recovery_key: operation.recoveryKey } : operation;
 }

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, test } from "node:test";
 import { buildSync } from "esbuild";
-import { from, generateKey, parameter, type Row } from "../src/index.js";
+import { from, generateKey, type Operation, parameter, type Row } from "../src/index.js";
 import { NativeSession } from "../src/native.js";
 import { likePost, putPost } from "../src/social.js";
 import { EXECUTABLE, startProofjoin } from "./processes.js";
@@ -57,6 +57,24 @@ test("operations and templates of the SDK work, and a cached page is marked", as
     reason: "condition_failed",
     operationIndex: 1,
   });
+});
+
+test("an operation that JSON would change is refused, and an inherited condition holds", async () => {
+  const [key, recoveryKey] = [generateKey("bea").publicKey, generateKey("bea").publicKey];
+  await session.write([createPost("kept", "shapes"), { kind: "create_account", owner: "bea", keys: [key], recoveryKey }]);
+  const inheriting = Object.assign(Object.create({ if: "absent" }) as object, createPost("kept", "shapes", "overwritten"));
+  await assert.rejects(session.write([inheriting]), { reason: "condition_failed" });
+  const updatePost = (fields: object) => ({ kind: "update", collection: "posts", fields: { id: "kept", ...fields } });
+  for (const [operation, message] of [
+    [{ kind: "set_recovery_key", owner: "bea", recoveryKey: undefined }, /recoveryKey/],
+    [{ ...createPost("kept", "shapes"), if: () => "absent" }, /if of an operation/],
+    [updatePost({ quote: { $json: "null" } }), /JSON text null/],
+    [updatePost({ quote: Symbol("quote") }), /is a symbol/],
+    [updatePost({ quote: 2 ** 53 + 2 }), /safe integer/],
+  ] as const) {
+    await assert.rejects(session.write([operation as Operation]), { code: "invalid_request", message });
+    await assert.rejects(session.enqueue("admin", "", [operation as Operation]), { code: "invalid_request", message });
+  }
 });
 
 test("a watch yields changes until its signal aborts", async () => {

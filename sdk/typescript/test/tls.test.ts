@@ -4,7 +4,7 @@ import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, request } from "node:https";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, connect, createServer as createTcpServer, type Socket } from "node:net";
 import { after, afterEach, test } from "node:test";
 import { promisify } from "node:util";
 import { buildSync } from "esbuild";
@@ -49,27 +49,61 @@ test("Chromium uses HTTP/2, and leaves a paused replica", async (context) => {
   assert.deepEqual([names, [...protocols]], [["small", "large"], ["h2"]]);
 });
 
-test("a page of another origin opens more than four waits only over HTTP/2", { timeout: 120_000 }, async (context) => {
+test(
+  "a page of another origin opens more than four waits only over HTTP/2, and its tabs share that limit",
+  { timeout: 120_000 },
+  async (context) => {
+    const [pageOrigin = "", replica = ""] = manifest.endpoints ?? [];
+    const cert = readFileSync(certificatePath);
+    const http1Proxy = createServer({ cert, key: readFileSync(certificatePath.replace(/cert.pem$/, "key.pem")) }, (incoming, outgoing) => {
+      const forwarded = request(`${replica}${incoming.url ?? ""}`, { method: "POST", headers: incoming.headers, ca: cert }, (reply) =>
+        reply.pipe(outgoing.writeHead(reply.statusCode ?? 502, reply.headers)),
+      );
+      outgoing.on("close", () => forwarded.destroy());
+      incoming.pipe(forwarded.on("error", () => outgoing.destroy()));
+    }).listen(0, "127.0.0.1");
+    await once(http1Proxy, "listening");
+    const browser = await launchChromium();
+    context.after(() => browser.close().then(() => http1Proxy.close()));
+    const [bundle] = buildSync({ entryPoints: ["test/tls_scenario.ts"], bundle: true, globalName: "scenario", write: false }).outputFiles;
+    for (const [endpoint, countsByTab] of [
+      [replica, [8]],
+      [`https://127.0.0.1:${(http1Proxy.address() as AddressInfo).port}`, [4, 0]],
+    ] as const) {
+      const profile = await browser.newContext({ ignoreHTTPSErrors: true });
+      for (const expectedCount of countsByTab) {
+        const page = await profile.newPage();
+        await page.goto(`${pageOrigin}/ready`);
+        const call = `scenario.countWaits(${JSON.stringify(manifest)}, ${JSON.stringify(endpoint)}, ${expectedCount})`;
+        assert.equal(await page.evaluate<number>(`${bundle?.text ?? ""}; ${call}`), expectedCount);
+      }
+      await profile.close();
+    }
+  },
+);
+
+test("known issue: Chromium stays on an HTTP/2 connection whose packets are dropped", { timeout: 120_000 }, async (context) => {
   const [pageOrigin = "", replica = ""] = manifest.endpoints ?? [];
-  const cert = readFileSync(certificatePath);
-  const http1Proxy = createServer({ cert, key: readFileSync(certificatePath.replace(/cert.pem$/, "key.pem")) }, (incoming, outgoing) => {
-    const forwarded = request(`${replica}${incoming.url ?? ""}`, { method: "POST", headers: incoming.headers, ca: cert }, (reply) =>
-      reply.pipe(outgoing.writeHead(reply.statusCode ?? 502, reply.headers)),
-    );
-    outgoing.on("close", () => forwarded.destroy());
-    incoming.pipe(forwarded.on("error", () => outgoing.destroy()));
+  const sockets: Socket[] = [];
+  const forwarder = createTcpServer((downstream) => {
+    const upstream = connect(Number(new URL(replica).port), "127.0.0.1");
+    for (const socket of [downstream, upstream]) sockets.push(socket.on("error", () => undefined));
+    downstream.pipe(upstream).pipe(downstream);
   }).listen(0, "127.0.0.1");
-  await once(http1Proxy, "listening");
+  await once(forwarder, "listening");
   const browser = await launchChromium();
-  context.after(() => browser.close().then(() => http1Proxy.close()));
+  context.after(async () => {
+    await browser.close();
+    for (const socket of sockets) socket.destroy();
+    forwarder.close();
+  });
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  await page.goto(`${pageOrigin}/ready`);
+  await page.exposeFunction("dropConnections", () => {
+    for (const socket of sockets) socket.unpipe();
+  });
   const [bundle] = buildSync({ entryPoints: ["test/tls_scenario.ts"], bundle: true, globalName: "scenario", write: false }).outputFiles;
-  for (const [endpoint, expectedCount] of [
-    [replica, 8],
-    [`https://127.0.0.1:${(http1Proxy.address() as AddressInfo).port}`, 4],
-  ] as const) {
-    const page = await browser.newPage({ ignoreHTTPSErrors: true });
-    await page.goto(`${pageOrigin}/ready`);
-    const call = `scenario.countWaits(${JSON.stringify(manifest)}, ${JSON.stringify(endpoint)}, ${expectedCount})`;
-    assert.equal(await page.evaluate<number>(`${bundle?.text ?? ""}; ${call}`), expectedCount);
-  }
+  const endpoint = `https://127.0.0.1:${(forwarder.address() as AddressInfo).port}`;
+  const call = `scenario.readAfterDrop(${JSON.stringify(manifest)}, ${JSON.stringify(endpoint)}, dropConnections)`;
+  assert.equal(await page.evaluate(`${bundle?.text ?? ""}; ${call}`), "unavailable");
 });

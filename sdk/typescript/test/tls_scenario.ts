@@ -1,5 +1,5 @@
 // The part of tls.test.ts that runs in Chromium and in a Node process that trusts the cluster's certificate.
-import { Client, type ClusterManifest, from, parseKey, type Row } from "../src/index.js";
+import { Client, type ClusterManifest, from, parseKey, type ProofjoinError, type Row } from "../src/index.js";
 import { putProfile } from "../src/social.js";
 
 export interface Outcome {
@@ -25,7 +25,7 @@ export async function runScenario(manifest: ClusterManifest, keyText: string, pa
   return { names: results.map(({ page }) => page["name"]), durationMs: performance.now() - startTime };
 }
 
-/** Starts 8 watches, and returns the number of their waits once that is `expectedCount` and a further read has succeeded. */
+/** Starts 8 watches that last as long as the page, and returns the number of their waits once that is `expectedCount` and a further read has succeeded. */
 export async function countWaits(manifest: ClusterManifest, endpoint: string, expectedCount: number): Promise<number> {
   let [waitCount, readCount] = [0, 0];
   const countRequests = (url: string, init: RequestInit) => {
@@ -37,13 +37,18 @@ export async function countWaits(manifest: ClusterManifest, endpoint: string, ex
   const query = from("profiles").where("owner", "eq", "nobody").build<Row>();
   const watches = Array.from({ length: 8 }, () => client.createSession().watch(query));
   await Promise.all(watches.map((answers) => answers.next()));
-  const endings = Promise.allSettled(watches.map((answers) => answers.next()));
+  void Promise.allSettled(watches.map((answers) => answers.next()));
   // A watch that polls keeps reading.
   for (readCount = 0; waitCount < expectedCount || (waitCount < watches.length && readCount < 16);)
     await new Promise((resolve) => setTimeout(resolve, 50));
   await client.createSession().query(query);
-  const finalCount = waitCount;
-  client.close();
-  await endings;
-  return finalCount;
+  return waitCount;
+}
+
+/** Returns the error code of a read that follows a successful one and `dropConnections`. */
+export async function readAfterDrop(manifest: ClusterManifest, endpoint: string, dropConnections: () => Promise<void>): Promise<unknown> {
+  const read = (timeoutMs: number) => new Client(manifest, { endpoints: [endpoint], timeoutMs }).createSession().fetchSchema();
+  await read(30_000);
+  await dropConnections();
+  return read(5000).catch((error: unknown) => (error as ProofjoinError).code);
 }

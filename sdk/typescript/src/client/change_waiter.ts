@@ -22,6 +22,8 @@ const MAX_BACKOFF_MS = 2000;
 const MAX_BROWSER_WAIT_COUNT = 4;
 const MAX_MULTIPLEXED_WAIT_COUNT = 64;
 
+const WAIT_LOCK_NAME = "proofjoin-wait";
+
 /** Counts the waits of all clients, which share a browser's connections. */
 let openWaitCount = 0;
 
@@ -52,6 +54,34 @@ function getMaxWaitCount(endpoints: readonly Endpoint[]): number {
   return flags.includes(true) && !flags.includes(false) ? MAX_MULTIPLEXED_WAIT_COUNT : MAX_BROWSER_WAIT_COUNT;
 }
 
+/** The tabs and workers of an origin share the connections too, so each wait holds a shared Web Lock, by which the others count it. */
+async function runIfBelowLimit(maxWaitCount: number, wait: () => Promise<void>): Promise<void> {
+  if (openWaitCount >= maxWaitCount) return;
+  openWaitCount++;
+  let release: (() => void) | undefined;
+  const released = new Promise<void>((resolve) => (release = resolve));
+  try {
+    // An insecure context has no locks, and a browser that blocks site data denies them.
+    const heldCount = maxWaitCount < Infinity ? await holdAndCountLocks(released).catch(() => 0) : 0;
+    if (heldCount <= maxWaitCount) await wait();
+  } finally {
+    openWaitCount--;
+    release?.();
+  }
+}
+
+async function holdAndCountLocks(released: Promise<void>): Promise<number> {
+  await new Promise((resolve, reject) => {
+    const hold = () => {
+      resolve(undefined);
+      return released;
+    };
+    navigator.locks.request(WAIT_LOCK_NAME, { mode: "shared" }, hold).catch(reject);
+  });
+  const { held = [] } = await navigator.locks.query();
+  return held.filter(({ name }) => name === WAIT_LOCK_NAME).length;
+}
+
 /** Delays the repetitions of one read. What a replica says only decides when the next verified read starts. */
 export class ChangeWaiter {
   private backoffMs = 0;
@@ -68,7 +98,7 @@ export class ChangeWaiter {
     const wait = async (deadline: Deadline) => {
       const startTime = performance.now();
       const backoffMs = hasChanged ? 0 : this.backoffMs;
-      await this.sendWait(height, deadline);
+      await runIfBelowLimit(getMaxWaitCount(this.connection.pool.endpoints), () => this.sendWait(height, deadline));
       const elapsedMs = performance.now() - startTime;
       this.backoffMs = elapsedMs >= MAX_BACKOFF_MS ? 0 : Math.min(Math.max(2 * backoffMs, MIN_BACKOFF_MS), MAX_BACKOFF_MS);
       if (elapsedMs < backoffMs) await deadline.race(undefined, backoffMs * (1 + Math.random() / 2) - elapsedMs);
@@ -78,19 +108,16 @@ export class ChangeWaiter {
 
   private async sendWait(height: number, deadline: Deadline): Promise<void> {
     const { pool, limits } = this.connection;
-    if (openWaitCount >= getMaxWaitCount(pool.endpoints)) return;
     const body = encodeWaitRequest(height, limits.maxWaitMs, this.query, this.collections);
     const attemptDeadline = new Deadline(limits.maxWaitMs + WAIT_MARGIN_MS, undefined);
     // A replica that is cut off repeats its last root, but it refuses a wait. The next read follows the endpoint that answers one.
     const prepare = () => ({ body, verify: () => Promise.resolve() });
     const call = pool.call({ class: "background", path: "/v1/wait", prepare, maxAttempts: 1 }, attemptDeadline);
-    openWaitCount++;
     try {
       await deadline.race(call);
     } catch (error) {
       if (!(error instanceof ProofjoinError)) throw error;
     } finally {
-      openWaitCount--;
       attemptDeadline.expire();
       attemptDeadline.dispose();
     }

@@ -1,7 +1,8 @@
 import { ProofjoinError, UnknownOutcomeError, WriteRejectedError } from "../errors.js";
 import { formatTimestamp } from "../verifier/value.js";
 import { copyKey, type Key } from "../write/key.js";
-import { copyOperation, encodeOperations, hashTarget, type Operation } from "../write/operation.js";
+import { encodeOperations, hashTarget, type Operation } from "../write/operation.js";
+import { copyOperation } from "../write/operation_shape.js";
 import type { SignerKey } from "../write/signer.js";
 import { MAX_SUPERSEDED_COUNT, RESULT_RETENTION_MICROSECONDS, type SignedWrite, signWrite, type WriteResult } from "../write/write.js";
 import type { WriteBatcher } from "./batcher.js";

@@ -3,7 +3,6 @@ import { bytesToHex } from "@noble/hashes/utils.js";
 import { binaryToBytes, encodeUtf8, Writer } from "../bytes.js";
 import type { HashFunction } from "../crypto.js";
 import { rejectRequest } from "../errors.js";
-import { copyFields } from "../query/hidden_fields.js";
 import { checkCount } from "../query/template.js";
 import {
   checkFieldNames,
@@ -14,11 +13,9 @@ import {
   type Fields,
   listUsedFields,
 } from "../verifier/document.js";
-import { isObject } from "../verifier/json.js";
 import type { Collection, Schema } from "../verifier/schema.js";
 import { decodeHex } from "./key.js";
 import { encodeLayout } from "./layout.js";
-import { readOperationMembers } from "./operation_shape.js";
 
 /** `unchanged` holds the whole stored document. As in `fields`, a key that is not a field, such as a join, is an error. */
 export type WriteCondition = "absent" | "present" | { readonly unchanged: Fields };
@@ -95,18 +92,6 @@ export interface EncodedOperations {
 
 function isDocumentOperation(operation: Operation): operation is DocumentOperation {
   return "collection" in operation && typeof operation.collection === "string";
-}
-
-/** Returns a checked copy that shares no object with `input`. It needs no schema, so a write can take it before its first `await`. */
-export function copyOperation(input: Operation): Operation {
-  const operation = readOperationMembers(input) as Operation;
-  if (isDocumentOperation(operation)) {
-    const condition = isObject(operation.if) ? { if: { unchanged: copyFields(operation.if.unchanged) } } : {};
-    return { ...operation, fields: copyFields(operation.fields), ...condition };
-  }
-  const keys = "keys" in operation && Array.isArray(operation.keys) ? { keys: operation.keys.slice() } : {};
-  const roles = "roles" in operation && operation.roles ? { roles: [...operation.roles] } : {};
-  return { ...operation, ...keys, ...roles };
 }
 
 export function encodeOperations(schema: Schema, operations: readonly Operation[], sha256: HashFunction): EncodedOperations {

@@ -1,7 +1,9 @@
 // The keys of each kind of operation. An unknown, missing or mistyped one would otherwise stand for a default, such as no condition.
 import { checkKeys, describeType } from "../arguments.js";
 import { rejectRequest } from "../errors.js";
+import { copyFields } from "../query/hidden_fields.js";
 import { isObject } from "../verifier/json.js";
+import type { Operation } from "./operation.js";
 
 /** Maps each key to the results of `describeType` that it allows. */
 type Shape = Readonly<Record<string, readonly string[]>>;
@@ -38,7 +40,7 @@ const SHAPES: Readonly<Record<string, Shape>> = {
 };
 
 /** Returns the members of `operation`, inherited ones and getters too. Throws unless they are those that `Operation` declares. */
-export function readOperationMembers(operation: unknown): object {
+function readOperationMembers(operation: unknown): object {
   if (!isObject(operation)) rejectRequest(`an operation is ${describeType(operation)}, expected an object`);
   const { kind, ...members } = operation;
   const shape = Object.entries(SHAPES).find(([name]) => name === kind)?.[1];
@@ -56,4 +58,16 @@ export function readOperationMembers(operation: unknown): object {
   checkKeys(condition, ["unchanged"], "if");
   if (!isObject(condition["unchanged"])) rejectRequest(`if.unchanged is ${describeType(condition["unchanged"])}, expected a stored row`);
   return copy;
+}
+
+/** Returns a checked copy that shares no object with `input`. It needs no schema, so a write can take it before its first `await`. */
+export function copyOperation(input: Operation): Operation {
+  const operation = readOperationMembers(input) as Operation;
+  if ("fields" in operation) {
+    const condition = isObject(operation.if) ? { if: { unchanged: copyFields(operation.if.unchanged) } } : {};
+    return { ...operation, fields: copyFields(operation.fields), ...condition };
+  }
+  const keys = "keys" in operation && Array.isArray(operation.keys) ? { keys: operation.keys.slice() } : {};
+  const roles = "roles" in operation && operation.roles ? { roles: [...operation.roles] } : {};
+  return { ...operation, ...keys, ...roles };
 }
