@@ -120,17 +120,31 @@ func (m *leafMerger) runStep(position *sweep, limits leafLimits) (isFinished boo
 }
 
 // listMergeableStubs returns the stubs of the largest subtree that is above label and within limit, or nil if no inner node is.
-func listMergeableStubs(subtree node.Reference, label trie.Label, limit node.SizeLimit) []*node.Stub {
-	for subtree.GetType() == node.InnerType {
-		inner := subtree.GetInner()
-		if inner.GetCount() <= uint64(limit.EntryCount) {
-			if stubs := listStubs(subtree); countLeafBytes(stubs) <= limit.ByteCount {
-				return stubs
-			}
-		}
-		subtree = inner.Children[trie.GetBit(label.Key, int(inner.Bit))].Load()
+func listMergeableStubs(root node.Reference, label trie.Label, limit node.SizeLimit) []*node.Stub {
+	if largest, _ := findMergeableSubtree(root, label, limit); largest.GetType() == node.InnerType {
+		return listStubs(largest)
 	}
 	return nil
+}
+
+// findMergeableSubtree returns that subtree, or else the stub of label, and the bytes of its leaves. It grows the result
+// from the stub upwards and stops at limit, so it visits only about one leaf's entries beside the path.
+func findMergeableSubtree(subtree node.Reference, label trie.Label, limit node.SizeLimit) (largest node.Reference, byteCount int) {
+	if subtree.GetType() != node.InnerType {
+		return subtree, int(subtree.GetStub().ByteCount)
+	}
+	inner := subtree.GetInner()
+	side := trie.GetBit(label.Key, int(inner.Bit))
+	child := inner.Children[side].Load()
+	largest, byteCount = findMergeableSubtree(child, label, limit)
+	joinedBytes := byteCount
+	if largest == child && inner.GetCount() <= uint64(limit.EntryCount) && visitStubs(inner.Children[1-side].Load(), func(stub *node.Stub) bool {
+		joinedBytes += int(stub.ByteCount)
+		return joinedBytes <= limit.ByteCount
+	}) {
+		return subtree, joinedBytes
+	}
+	return largest, byteCount
 }
 
 func countLeafBytes(stubs []*node.Stub) (byteCount int) {
