@@ -69,3 +69,5 @@ The test takes 6 minutes of CPU time on four cores, where it took under 2 on one
 | A corrupt log is gone at the rejoin | The old log is [kept until its replacement serves](directory-replacement.md), which saved acknowledged writes | Stays |
 | A sole voter's backup after a future time, without repeating the set-up | The first attempt sufficed in 20 of 20 runs | Stays. A stop between a commit and its certificate needs `--allow-loss`, as docs/promises.md says, and the test cannot choose that instant |
 | `faultcheck --kinds overload` with one overload | Not run, for lack of idle cores. Its rule [fails one fault in 17 without any overload](fault-check.md#the-overload-test-measured-the-machine) | Stays |
+| The race detector on several threads, for packages with `synctest` | One run of four packages passed with `-cpu 4` | Stays at one thread. The toolchain is still Go 1.26.8, whose [crash](bugs/race-detector-crashed.md) showed in one run of seven |
+| Skips for missing tools, privileges or records | As root, with HAProxy, promtool, `weed`, strace, Node.js and the records, every test ran but the writer of a benchmark's input | Stay. They depend on the machine, not on the product |
