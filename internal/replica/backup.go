@@ -64,6 +64,9 @@ func (p *pipeline) acquireBackupLease(ctx context.Context, holder *backupHolder,
 	surveyed := survey.check(ctx, held.root.chain.GetSigners(), held.root.Header.Height)
 	if err := cmp.Or(checkBackupRoot(&held.root.Header, &highest, blocks), surveyed.err); err != nil && !allowsLoss {
 		leases.releaseBelow(holder, held.root.Header.Height+1)
+		if fault := p.checkpointer.diskFault.Load(); fault != nil {
+			return nil, nil, fmt.Errorf("%w; free space on the replica, which cannot save its newer state: %s", err, (*fault).Error())
+		}
 		return nil, nil, fmt.Errorf("%w; pass --allow-loss to back it up anyway", err)
 	}
 	return leases, held, nil

@@ -40,7 +40,7 @@ type checkpointer struct {
 	leases leaseTable
 	// requiresAllChecks is set by checkSkippedSignatures, until the next certified checkpoint.
 	requiresAllChecks atomic.Bool
-	// attemptCount counts the iterations of run. diskFault is the error of the last one, or nil, if that was a full disk.
+	// attemptCount counts the iterations of run. diskFault is the error of the last checkpoint if a full disk has failed that.
 	attemptCount atomic.Int64
 	diskFault    atomic.Pointer[error]
 
@@ -140,7 +140,6 @@ func (c *checkpointer) run(ctx context.Context) error {
 			return fmt.Errorf("checkpoint: %w", err)
 		}
 		failureCount = 0
-		c.diskFault.Store(nil)
 	}
 }
 
@@ -187,6 +186,7 @@ func (c *checkpointer) saveLocked(root *Root) error {
 	if err := c.pipeline.store.Checkpoint(root.Snapshot, root.getMetadata().Encode()); err != nil {
 		return err
 	}
+	c.diskFault.Store(nil)
 	c.height.Store(root.Header.Height)
 	if root.position.Height > c.checkedPosition.Height {
 		c.checkedPosition = root.position

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/netip"
 	"slices"
@@ -308,7 +309,11 @@ func (c *checkpointer) acquireCopyLease(holder any, height uint64) (*lease, erro
 	}
 	if height == 0 || height == root.Header.Height {
 		// With a full disk, the newest root that the replica can supply is that of its last checkpoint.
-		if err := c.saveLocked(root); err != nil && (height != 0 || !errors.Is(err, store.ErrDiskFull)) {
+		if err := c.saveLocked(root); errors.Is(err, store.ErrDiskFull) && height == 0 && c.stored.Load() != nil {
+			c.diskFault.Store(&err)
+		} else if errors.Is(err, store.ErrDiskFull) {
+			return nil, fmt.Errorf("free space on the replica for a checkpoint of height %d: %w", root.Header.Height, err)
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -111,10 +111,7 @@ func TestReplicaFreesItsGarbageOnADiskThatOthersHaveFilled(t *testing.T) {
 	options := withFrequentCheckpoints()
 	options.Replicas = 1
 	f, disk := startOnSmallDisk(t, options, 256<<20)
-	// The log is on another disk, so that only the state has space to free.
-	f.Replicas[0].Kill()
-	logPath, movedPath := filepath.Join(disk.directory, "log"), filepath.Join(t.TempDir(), "log")
-	requireNoError(t, errors.Join(os.CopyFS(movedPath, os.DirFS(logPath)), os.RemoveAll(logPath), os.Symlink(movedPath, logPath), f.Replicas[0].Start()))
+	f.moveLogOff(disk) // So only the state has space to free.
 	f.putLargeProfiles(0, profileCount, 1)
 	f.putLargeProfiles(0, profileCount/3, 3)
 	waitForCheckpoint := func() {
@@ -139,4 +136,22 @@ func TestReplicaCompactsItsLogOnADiskThatOthersHaveFilled(t *testing.T) {
 	disk.fill()
 	requireNoError(t, f.Replicas[0].Start())
 	f.putLargeProfiles(0, 5*largeProfilesPerWrite, 1)
+}
+
+func TestBackupNamesTheFullDiskOfItsReplica(t *testing.T) {
+	t.Parallel()
+	f, disk := startOnSmallDisk(t, cluster.InitOptions{Replicas: 1}, 32<<20)
+	f.moveLogOff(disk)
+	f.takeBackup()
+	disk.fill()
+	f.mustWriteProfiles(1)
+	requireCommandError(t, "free space on the replica", "backup", "--dir", f.Directory, filepath.Join(t.TempDir(), "backup"))
+}
+
+// moveLogOff restarts replica 0 with its log on another disk.
+func (f *fixture) moveLogOff(disk smallDisk) {
+	f.Replicas[0].Kill()
+	logPath, movedPath := filepath.Join(disk.directory, "log"), filepath.Join(f.t.TempDir(), "log")
+	requireNoError(f.t, errors.Join(os.CopyFS(movedPath, os.DirFS(logPath)), os.RemoveAll(logPath), os.Symlink(movedPath, logPath), f.Replicas[0].Start()))
+	f.waitUntilVoting(0)
 }

@@ -63,6 +63,8 @@ type purge struct {
 	deadRecords [][]segment.Record
 	// isUnmovable has the segments that cannot be removed, because they have a leaf that is lost.
 	isUnmovable map[uint32]bool
+	// needsPendingSpace means that the last pass had no room beside the segments that wait for their removal.
+	needsPendingSpace bool
 	// damage is the first error that has left a matching record on disk.
 	damage error
 }
@@ -103,13 +105,15 @@ func (p *purge) run(ctx context.Context, scope engine.PurgeScope) error {
 
 // waitForSpace returns once the segments that earlier passes have emptied leave room for the copies of another.
 func (p *purge) waitForSpace(ctx context.Context) error {
+	needsAll := p.needsPendingSpace
+	p.needsPendingSpace = false
 	for s, c := p.store, p.cleaner; ctx.Err() == nil; engine.Sleep(ctx, purgePollInterval) {
-		if s.MeasureFreeSpace(); c.hasMuchWaiting() {
+		if s.MeasureFreeSpace(); c.hasMuchWaiting() || needsAll && c.waitingBytes.Load() > 0 {
 			if err := c.waitForCheckpoint(ctx, nil); err != nil {
 				return err
 			}
 		}
-		if s.MeasureRemovedBytes() <= s.getFreeBytes()/2 {
+		if removedBytes := s.MeasureRemovedBytes(); removedBytes == 0 || !needsAll && removedBytes <= s.getFreeBytes()/2 {
 			return nil
 		}
 	}
@@ -182,7 +186,10 @@ func (p *purge) cleanSegments(ctx context.Context, selected []segmentState) erro
 	s, c := p.store, p.cleaner
 	s.MeasureFreeSpace()
 	first := selected[0]
-	if selected = c.limitCopies(selected); len(selected) == 0 {
+	if selected = c.limitCopies(selected); len(selected) == 0 && c.measurePendingBytes() > 0 {
+		p.needsPendingSpace = true
+		return nil
+	} else if len(selected) == 0 {
 		return fmt.Errorf("%w: %d bytes are free, expected twice the %d live ones of segment %d", engine.ErrDiskFull, s.getFreeBytes(), first.getCopyBytes(), first.Number)
 	}
 	selected = c.takePass(selected, math.MaxInt64)

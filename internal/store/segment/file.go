@@ -34,9 +34,11 @@ type file struct {
 	// stream appends to the file. It is nil once all that the file will hold is written.
 	stream atomic.Pointer[Stream]
 
-	// parityLock, of weight 1, is held while parity is used or replaced, and guards restorer. It precedes Set.commitMutex.
+	// parityLock, of weight 1, is held while parity is used or replaced, and guards the next two fields. It precedes Set.commitMutex.
 	parityLock *semaphore.Weighted
 	restorer   restorer
+	// zeroIntent is nil unless it is durable and may be partly applied.
+	zeroIntent *zeroIntent
 
 	// zeroMutex keeps a scan from reading a frame that is partly zeroed.
 	zeroMutex sync.RWMutex
@@ -123,6 +125,9 @@ func (s *Set) createFile(stream *Stream) (*file, error) {
 	number := slices.Index(append(slices.Clip(*s.files.Load()), nil), nil)
 	if number >= maxSegmentCount {
 		return nil, fmt.Errorf("%w: the store has %d segments, which is its limit", ErrDiskFull, number)
+	}
+	if err := s.removeZeroIntent(uint32(number)); err != nil {
+		return nil, err
 	}
 	// Only Create replaces an earlier file of this name, and only OpenReadWrite supports WriteAt.
 	path := s.getPath(uint32(number))

@@ -24,7 +24,18 @@ const (
 	NodeFormat Format = 3
 )
 
-// The manifest is one frame: the Format, the number of segments, each one's number, length and tags
+// parityVersion stands for NodeFormat in each manifest that this release writes. 39b53940 has that format without parity, and refuses
+// this version. Its purge would leave the erased records in the parity.
+const parityVersion = 5
+
+func (f Format) getVersion() byte {
+	if f == NodeFormat {
+		return parityVersion
+	}
+	return byte(f)
+}
+
+// The manifest is one frame: the version of the Format, the number of segments, each one's number, length and tags
 // in ascending order of number, and the caller's state. In NodeFormat, each half of the file has a copy, padded to whole
 // sectors, because no peer can supply it.
 const (
@@ -45,7 +56,7 @@ func isSegmentName(name string) bool      { return strings.HasSuffix(name, segme
 
 // IsFileName reports whether name is that of a file that a Set creates.
 func IsFileName(name string) bool {
-	return isSegmentName(name) || name == ManifestName || name == ManifestName+".new" || name == lockName
+	return isSegmentName(name) || isZeroIntentName(name) || name == ManifestName || name == ManifestName+".new" || name == lockName
 }
 
 func (s *Set) getPath(number uint32) string {
@@ -118,8 +129,11 @@ func readIntactHalf(handle vfs.File) []byte {
 func (s *Set) parseManifest(data []byte) ([]manifestEntry, []byte, error) {
 	reader := codec.NewReader(data)
 	version := Format(reader.ReadUint8())
+	if byte(version) == s.format.getVersion() {
+		version = s.format
+	}
 	if version < PageFormat || version > s.format {
-		return nil, nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, version, s.format)
+		return nil, nil, fmt.Errorf("%w: version is %d, expected %d", ErrUnknownVersion, version, s.format.getVersion())
 	}
 	s.openedFormat = min(s.openedFormat, version)
 	entries := make([]manifestEntry, reader.ReadCount("segment count", reader.Remaining()))
@@ -164,7 +178,7 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 			}
 		}
 		s.mutex.Unlock()
-		manifest := binary.AppendUvarint([]byte{byte(s.format)}, uint64(len(listed)))
+		manifest := binary.AppendUvarint([]byte{s.format.getVersion()}, uint64(len(listed)))
 		for _, next := range listed {
 			if length := next.listableBytes.Load(); length > next.syncedBytes {
 				if err := next.syncWrites(); err != nil {

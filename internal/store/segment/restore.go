@@ -41,6 +41,7 @@ func (s *Set) RestoreRecord(ctx context.Context, location Location) ([]byte, err
 				count, err = source.ReadAt(data, offset)
 				return err
 			})
+			source.zeroIntent.patchRead(data[:count], offset)
 			return count, err
 		}}
 	}

@@ -33,6 +33,8 @@ type Set struct {
 	logger       *slog.Logger
 	// loggedFallbacks has the messages of logFallback.
 	loggedFallbacks sync.Map
+	// hasZeroIntent has the number of each segment that may have the file of a zeroIntent.
+	hasZeroIntent sync.Map
 	// fixedSegmentBytes, unless 0, replaces the length at which a stream starts another segment.
 	fixedSegmentBytes int64
 	// segmentsPerSet is the size of the set over the length of a new segment.
@@ -125,11 +127,17 @@ func (s *Set) recoverFiles(allowsTruncated bool) error {
 	if err != nil {
 		return err
 	}
+	intentNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isZeroIntentName(name) })
 	unlisted := slices.DeleteFunc(names, func(name string) bool { return !isSegmentName(name) })
 	entries, state, err := s.readManifest()
 	if errors.Is(err, fs.ErrNotExist) && len(unlisted) == 0 {
 		if err := s.syncDirectory(s.fs.PathDir(s.directory)); err != nil {
 			return err
+		}
+		for _, name := range intentNames {
+			if err := s.fs.Remove(s.fs.PathJoin(s.directory, name)); err != nil {
+				return err
+			}
 		}
 		return s.Commit(nil, nil)
 	}
@@ -161,8 +169,12 @@ func (s *Set) recoverFiles(allowsTruncated bool) error {
 	}
 	for _, opened := range s.committed {
 		s.dropUnlistedBytes(opened)
+		if name := getSegmentName(opened.number) + zeroIntentSuffix; slices.Contains(intentNames, name) {
+			isListed[name] = true
+			s.recoverZeroIntent(opened)
+		}
 	}
-	for _, name := range unlisted {
+	for _, name := range append(unlisted, intentNames...) {
 		if !isListed[name] {
 			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
 		}

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -38,7 +37,7 @@ func (s *Set) RetainSegment(record Record) (release func()) {
 }
 
 // ZeroRecords durably overwrites the content of records, which belong to one segment, and replaces their parity. No snapshot,
-// view or manifest may use them. After a crash or an error, any part of them may remain, and the call can be repeated.
+// view or manifest may use them. After a crash or an error, any part of them may remain, and the call can be repeated. The parity protects the other records throughout.
 // It changes nothing and returns ErrMustRemove if the segment has a hard link in another directory, or its file was deleted. It does the
 // same with ErrCorrupt if damage prevents the replacement of the parity.
 func (s *Set) ZeroRecords(records []Record) error {
@@ -61,10 +60,20 @@ func (s *Set) ZeroRecords(records []Record) error {
 	}
 	defer target.parityLock.Release(1)
 	target.restorer = restorer{}
+	if target.zeroIntent != nil {
+		if err := s.writeZeros(target, nil); err != nil {
+			return err
+		}
+	}
 	parityFrames, err := s.computeZeroedParity(records)
 	if err != nil {
 		return err
 	}
+	return s.writeZeros(target, &zeroIntent{records, parityFrames})
+}
+
+// writeZeros stores and applies intent, or applies that which target still has if intent is nil. The caller holds target.parityLock.
+func (s *Set) writeZeros(target *file, intent *zeroIntent) error {
 	// Only a commit unlinks a segment, after which OpenReadWrite would create an empty one or open its successor.
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
@@ -75,14 +84,12 @@ func (s *Set) ZeroRecords(records []Record) error {
 		if !target.hasOneLink() {
 			return fmt.Errorf("%w: segment %d has a second hard link, or was deleted", ErrMustRemove, target.number)
 		}
-		// This handle uses the kernel's cache, which permits writes of any alignment.
-		handle, err := s.fs.OpenReadWrite(s.getPath(target.number), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
+		if intent != nil {
+			if err := s.storeZeroIntent(target, intent); err != nil {
+				return err
+			}
 		}
-		target.zeroMutex.Lock()
-		defer target.zeroMutex.Unlock()
-		return errors.Join(zeroFrames(handle, records, parityFrames), handle.Close())
+		return s.applyZeroIntent(target)
 	}))
 }
 
@@ -190,6 +197,12 @@ func zeroInStripe(layout *stripe, data []byte, records []Record) {
 	}
 }
 
+func newZeroedFrame(length int) []byte {
+	frame := make([]byte, length)
+	writeZeroedHeader(frame)
+	return frame
+}
+
 // zeroFrames first makes the markers durable, those of the parity frames too, and removes the latter last. A write of one byte is
 // atomic, so each frame is intact or marked after any crash.
 func zeroFrames(handle vfs.File, records []Record, parityFrames map[int64][]byte) (err error) {
@@ -211,9 +224,7 @@ func zeroFrames(handle vfs.File, records []Record, parityFrames map[int64][]byte
 	}
 	syncWrites()
 	for _, record := range records {
-		frame := make([]byte, record.frameBytes)
-		writeZeroedHeader(frame)
-		write(frame, record.Location.getOffset())
+		write(newZeroedFrame(record.frameBytes), record.Location.getOffset())
 	}
 	for offset, frame := range parityFrames {
 		write(frame[1:], offset+1)
