@@ -27,12 +27,7 @@ type Directory struct {
 
 // OpenDirectory creates the directory at path unless it exists. It fails while that is open, in any process.
 func OpenDirectory(path string) (*Directory, error) {
-	_, statErr := os.Stat(path)
-	err := os.MkdirAll(path, 0o700)
-	if err == nil && statErr != nil {
-		err = configfile.SyncDirectory(filepath.Dir(filepath.Clean(path)))
-	}
-	if err != nil {
+	if err := configfile.CreateDirectory(path, 0o700); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrFailed, err)
 	}
 	lock := flock.New(filepath.Join(path, lockName))

@@ -1,7 +1,10 @@
 package configfile
 
 import (
+	"errors"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
 )
 
@@ -16,4 +19,20 @@ func SyncDirectory(directory string) error {
 	}
 	defer file.Close()
 	return file.Sync()
+}
+
+// CreateDirectory is an os.MkdirAll that makes the name of each directory that it creates durable.
+func CreateDirectory(path string, mode fs.FileMode) error {
+	path = filepath.Clean(path)
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+		return os.MkdirAll(path, mode) // It reports a path that is no directory.
+	}
+	if err := CreateDirectory(parent, mode); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return SyncDirectory(parent)
 }

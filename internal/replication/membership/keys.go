@@ -81,7 +81,7 @@ func createKeyFile(path string) error {
 		return err
 	}
 	directory := filepath.Dir(path)
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	if err := configfile.CreateDirectory(directory, 0o755); err != nil {
 		return err
 	}
 	return errors.Join(saveFile(path, keyFile{Version, peerKey.Seed(), signingKey}, 0o600), configfile.SyncDirectory(filepath.Dir(directory)))

@@ -46,7 +46,7 @@ func readEmptyTree(root string, ignoredNames ...string) (emptyTree, error) {
 
 // createEmptyTree creates root if necessary, and refuses one that has files.
 func createEmptyTree(root string) (emptyTree, error) {
-	if err := os.MkdirAll(root, 0o755); err != nil {
+	if err := configfile.CreateDirectory(root, 0o755); err != nil {
 		return nil, err
 	}
 	tree, err := readEmptyTree(root)

@@ -29,7 +29,7 @@ func (d directory) Create(ctx context.Context, name string, content []byte) erro
 // writeFile syncs content in a temporary file, and then has publish give it its name.
 func (d directory) writeFile(ctx context.Context, name string, content []byte, publish func(oldPath, newPath string) error) error {
 	path := d.getPath(name)
-	if err := errors.Join(ctx.Err(), createDirectory(filepath.Dir(path))); err != nil {
+	if err := errors.Join(ctx.Err(), configfile.CreateDirectory(filepath.Dir(path), 0o700)); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+TemporarySuffix)
@@ -52,20 +52,6 @@ func (d directory) writeFile(ctx context.Context, name string, content []byte, p
 		}
 	}
 	return nil
-}
-
-// createDirectory is a durable os.MkdirAll.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return configfile.SyncDirectory(filepath.Dir(path))
 }
 
 func (d directory) Get(ctx context.Context, name string) ([]byte, error) {
