@@ -162,7 +162,9 @@ func (i *RestoreIntent) remove(fileSystem vfs.FS, replicaDirectory string) error
 		}
 	}
 	for _, directory := range i.TemporaryDirectories {
-		if err := fileSystem.RemoveAll(filepath.Join(replicaDirectory, directory)); err != nil {
+		// Without the intent, nothing would remove a directory that a power loss has brought back.
+		path := filepath.Join(replicaDirectory, directory)
+		if err := errors.Join(fileSystem.RemoveAll(path), replaceable.SyncDirectory(fileSystem, filepath.Dir(path))); err != nil {
 			return err
 		}
 	}

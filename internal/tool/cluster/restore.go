@@ -110,9 +110,18 @@ func restoreBackup(ctx context.Context, options RestoreOptions, fileSystem vfs.F
 		return header, 0, err
 	}
 	if err := targets.commit(fileSystem, height); err != nil {
-		return header, 0, fmt.Errorf("the restore at height %d is unfinished, and the same command continues it: %w", height, err)
+		return header, 0, explainCommitError(err, options.Directory, height)
 	}
 	return header, height, nil
+}
+
+// explainCommitError tells the operator how to continue. If no intent remains after one has been finished, only the sync
+// that follows a removal has failed. A replica repeats that sync before it opens its data.
+func explainCommitError(cause error, directory string, height uint64) error {
+	if pending, err := findPendingRestore(directory); err == nil && pending == nil && errors.Is(cause, errUnfinishedIntent) {
+		return fmt.Errorf("the restore at height %d is installed, but its last sync failed; check the disk, and start the replicas without repeating the command: %w", height, cause)
+	}
+	return fmt.Errorf("the restore at height %d is unfinished, and the same command continues it: %w", height, cause)
 }
 
 // importBackup writes the state for roster.RestoreHeight to incoming, with the newest members that roster or the backup has.

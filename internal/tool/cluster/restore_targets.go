@@ -145,6 +145,9 @@ func (r *restoreTarget) stage(roster *membership.Roster, position consensus.Posi
 	return err
 }
 
+// errUnfinishedIntent is wrapped by an error of commit from after every replica has got its intent.
+var errUnfinishedIntent = errors.New("finish " + checkpoint.RestoreIntentName)
+
 // commit gives every replica its intent before it finishes any. So after a crash, either an intent remains, from which
 // the next restore continues, or no replica or every replica is restored.
 func (t *restoreTargets) commit(fileSystem vfs.FS, height uint64) error {
@@ -160,7 +163,10 @@ func (t *restoreTargets) commit(fileSystem vfs.FS, height uint64) error {
 			}
 		}
 	}
-	return runForEach(len(directories), func(index int) error { return checkpoint.FinishRestore(fileSystem, directories[index]) })
+	if err := runForEach(len(directories), func(index int) error { return checkpoint.FinishRestore(fileSystem, directories[index]) }); err != nil {
+		return fmt.Errorf("%w: %w", errUnfinishedIntent, err)
+	}
+	return nil
 }
 
 func (t *restoreTargets) releaseStagingDirectories() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -188,5 +189,57 @@ func TestInterruptedRestoreKeepsDataThatWasMovedBack(t *testing.T) {
 		requireSuccess(t, errors.Join(os.Remove(filepath.Join(process.Directory, checkpoint.RestoreIntentName)),
 			os.Rename(filepath.Join(process.Directory, checkpoint.GetPreviousRosterName(intent.Height)), filepath.Join(process.Directory, membership.RosterFileName))))
 	}
+	clustertest.StartAll(t, f.Cluster)
+}
+
+func isIntentRemoval(operation errorfs.Op) bool {
+	return operation.Kind == errorfs.OpRemove && filepath.Base(operation.Path) == checkpoint.RestoreIntentName
+}
+
+// restoreReplica restores the first replica. inject receives its operations in order.
+func (f *restoreFixture) restoreReplica(inject errorfs.InjectorFunc) error {
+	options := cluster.RestoreOptions{Directory: f.Replicas[0].Directory, BackupPath: f.backupPath, SkipsExpiryWait: true}
+	_, _, err := cluster.RestoreBackup(f.t.Context(), options, errorfs.Wrap(vfs.Default, inject))
+	return err
+}
+
+func TestRestoreSyncsTheRemovalOfItsTemporaryDirectoriesBeforeThatOfItsIntent(t *testing.T) {
+	t.Parallel()
+	f := newRestoreFixture(t)
+	paths := checkpoint.GetPaths(f.Replicas[0].Directory)
+	requireSuccess(t, errors.Join(os.MkdirAll(paths.State, 0o700), os.MkdirAll(paths.Log, 0o700)))
+	isSyncedByParent := map[string]bool{}
+	var expected map[string]bool
+	requireSuccess(t, f.restoreReplica(func(operation errorfs.Op) error {
+		_, isParent := isSyncedByParent[operation.Path]
+		switch {
+		case expected != nil:
+		case operation.Kind == errorfs.OpRemoveAll && strings.HasPrefix(filepath.Base(operation.Path), ".proofjoin-temporary-"):
+			isSyncedByParent[filepath.Dir(operation.Path)] = false
+		case operation.Kind == errorfs.OpOpenDir && isParent: // A restore opens a directory only to sync it.
+			isSyncedByParent[operation.Path] = true
+		case isIntentRemoval(operation):
+			expected = map[string]bool{f.Replicas[0].Directory: true, paths.State: true, paths.Log: true}
+		}
+		return nil
+	}))
+	if len(expected) == 0 || !maps.Equal(isSyncedByParent, expected) {
+		t.Errorf("the synced parents are %v, expected %v", isSyncedByParent, expected)
+	}
+}
+
+func TestRestoreWhoseLastSyncFailsSaysToStartTheReplicas(t *testing.T) {
+	t.Parallel()
+	f, isRemoved := newRestoreFixture(t), false
+	requireErrorText(t, f.restoreReplica(func(operation errorfs.Op) error {
+		if isRemoved {
+			return errorfs.ErrInjected
+		}
+		isRemoved = isIntentRemoval(operation)
+		return nil
+	}), "start the replicas without repeating the command")
+	roster, err := membership.LoadRoster(filepath.Join(f.Replicas[0].Directory, membership.RosterFileName))
+	requireSuccess(t, err)
+	requireSuccess(t, f.restore(f.Replicas[1].Directory, roster.RestoreHeight))
 	clustertest.StartAll(t, f.Cluster)
 }
