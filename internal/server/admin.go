@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/replica"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 // newAdminServer returns the server of the endpoints that are not for the public. Those that are costly, or
@@ -52,7 +54,11 @@ func (s *server) handleBackup(response http.ResponseWriter, request *http.Reques
 	}
 	response.Header().Set("Content-Type", api.ContentType)
 	if err := writeBackup(response); err != nil {
-		s.logger.Error("backup failed", "error", err)
+		level := slog.LevelWarn // The command may have been interrupted, or the replica may be stopping.
+		if errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrUnrepaired) {
+			level = slog.LevelError
+		}
+		s.logger.Log(request.Context(), level, "backup failed", "error", err)
 		panic(http.ErrAbortHandler) // The connection is cut, so that the body does not look complete.
 	}
 }

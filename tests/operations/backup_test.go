@@ -199,3 +199,12 @@ func TestCheckFindsCorruption(t *testing.T) {
 	corruptFiles(t, checkpoint.GetPaths(directory).State+"/*.segment", 2000)
 	requireCommandError(t, "corrupt", "check", "--dir", directory)
 }
+
+func TestInterruptedBackupMakesTheReplicaLogNoError(t *testing.T) {
+	t.Parallel()
+	f := startLargeTransferFixture(t, largeRowCount) // The state exceeds the buffers of the connection.
+	body, err := cluster.OpenAdminPath(t.Context(), f.Replicas[0].Directory, api.BackupPath)
+	requireNoError(t, err)
+	requireNoError(t, body.Close())
+	f.waitUntilLogContains(0, `level=WARN msg="backup failed"`)
+}
