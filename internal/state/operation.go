@@ -144,8 +144,11 @@ func (e *execution) putDocument(author *author, d *document, operation *write.Op
 		}
 	}
 	if len(c.PeriodFields) > 0 {
-		body = nil
-		c.SetPeriodValues(values)
+		if body = nil; operation.Kind == write.Import && e.rules >= RulesVersion5 {
+			c.SetImportedPeriodValues(values)
+		} else {
+			c.SetPeriodValues(values)
+		}
 	}
 	err := c.CheckChangedValues(values, storedValues)
 	if err != nil && e.canOmitPeriodValues(d, operation.Kind) && len(c.AppendBody(nil, values)) > schema.MaxBodyBytes {

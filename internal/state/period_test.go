@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -17,7 +18,8 @@ const (
 	periodSchemaFormat = `{"version": 1, "drop": [%s], "collections": [{"name": "posts", "primary_key": ["id"], "write": {"owner_field": "owner"}, "fields": [
 		{"name": "id", "type": "string", "max_bytes": 8}, {"name": "owner", "type": "string", "max_bytes": 8},
 		{"name": "created_at", "type": "timestamp", "block_time": true}, {"name": "score", "type": "int", "optional": true} %s]}]}`
-	dayField = `, {"name": "day", "type": "timestamp", "optional": true, "period_seconds": 86400}`
+	dayField      = `, {"name": "day", "type": "timestamp", "optional": true, "period_seconds": 86400}`
+	fullTextField = `, {"name": "text", "type": "string", "max_bytes": 131072}`
 )
 
 func newPeriodFixture(t *testing.T, field string) *fixture {
@@ -131,19 +133,40 @@ func TestUniquenessCheckFailsWhileADocumentLacksItsPeriodField(t *testing.T) {
 
 // newFullDocumentFixture stores the post "a", whose fullText gives it the largest body, and then adds a period field.
 func newFullDocumentFixture(t *testing.T) (f *fixture, fullText string) {
-	const textField = `, {"name": "text", "type": "string", "max_bytes": 131072}`
-	f = newPeriodFixture(t, textField)
+	f = newPeriodFixture(t, fullTextField)
 	f.expectStatus(write.Applied, "ann", f.newPut("posts", fields{"id": "a", "owner": "ann", "score": 1, "text": strings.Repeat("x", schema.MaxBodyBytes-30)}))
 	fullText = strings.Repeat("x", 2*schema.MaxBodyBytes-30-len(f.readBody("posts", "a")))
 	f.expectStatus(write.Applied, "ann", f.newUpdate("posts", fields{"id": "a", "text": fullText}))
-	f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(periodSchemaFormat, "", textField+dayField)))
+	f.expectStatus(write.Applied, "admin", f.newSetSchemaText(fmt.Sprintf(periodSchemaFormat, "", fullTextField+dayField)))
 	return f, fullText
 }
 
-func TestKnownIssueDocumentWithoutRoomForAPeriodFieldCannotBeImported(t *testing.T) {
+func TestDocumentWithoutRoomForAPeriodFieldIsImportedUnlessThatIsUnique(t *testing.T) {
 	t.Parallel()
-	f, _ := newFullDocumentFixture(t)
-	f.expectStatus(write.InvalidDocument, "admin", f.newImport("posts", f.readFields("posts", "a")))
+	const uniqueIndex = `], "indexes": [{"name": "daily", "fields": ["owner", "day"], "sparse": true, "unique": true}`
+	source, _ := newFullDocumentFixture(t)
+	exported, body := source.readFields("posts", "a"), source.readBody("posts", "a")
+	operation := source.newPublicPut(exported)
+	operation.Kind = write.Import
+	source.expectStatus(write.Applied, "admin", operation)
+	for _, test := range []struct {
+		index    string
+		rules    state.RulesVersion
+		expected write.Status
+	}{{"", state.RulesVersion5, write.Applied}, {uniqueIndex, state.RulesVersion5, write.InvalidDocument}, {"", state.RulesVersion4, write.InvalidDocument}} {
+		target := newPeriodFixture(t, fullTextField+dayField+test.index)
+		target.rules, target.timestamp = test.rules, source.timestamp
+		target.expectStatus(test.expected, "admin", operation)
+		if stored := target.readBody("posts", "a"); test.expected == write.Applied && !bytes.Equal(stored, body) {
+			t.Errorf("the imported body has %d bytes, expected the %d exported ones", len(stored), len(body))
+		}
+		target.checkRoot()
+		// A bulk load encodes its documents with the whole schema.
+		document, err := target.loadCatalog().Active.Encode(schema.Record{Collection: "posts", Fields: exported})
+		if isLoaded := err == nil && bytes.Equal(document.Body, body); isLoaded != (test.index == "") {
+			t.Errorf("with the index %q, the encoding has %d bytes and the error %v", test.index, len(document.Body), err)
+		}
+	}
 }
 
 func TestDocumentWithoutRoomForANewPeriodFieldCanBeUpdated(t *testing.T) {

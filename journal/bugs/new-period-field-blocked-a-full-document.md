@@ -8,6 +8,8 @@
 
 **Fix.** From rules version 5, such a document keeps lacking the field until it has room. The uniqueness check already fails while a document lacks one. Refusing the schema change would exclude each collection whose limits allow 128 KiB, and those cannot be lowered.
 
-**Cost.** None. An import of that document, as from an export, is still refused for its size, because the target may have a unique index on the field. `TestKnownIssueDocumentWithoutRoomForAPeriodFieldCannotBeImported` shows that.
+The export of that document could not be imported either. So an import and a bulk load now omit a period field that the line lacks and that does not fit, unless a unique index has it. No export comes from such a state.
 
-**Test.** `TestDocumentWithoutRoomForANewPeriodFieldCanBeUpdated`.
+**Cost.** An import encodes the body of a line without its period field once more.
+
+**Tests.** `TestDocumentWithoutRoomForANewPeriodFieldCanBeUpdated`, `TestDocumentWithoutRoomForAPeriodFieldIsImportedUnlessThatIsUnique`.

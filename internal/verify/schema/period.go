@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
@@ -41,4 +42,26 @@ func (c *Collection) SetPeriodValues(values []Value) {
 			values[field.Number] = AppendInt(nil, max(blockTime.Int()-offset, field.Min))
 		}
 	}
+}
+
+// SetImportedPeriodValues is SetPeriodValues for a document that may predate some of PeriodFields, so that each export can be imported. If the body has
+// no room for the fields that values lacks, they stay absent, except those of a unique index.
+func (c *Collection) SetImportedPeriodValues(values []Value) {
+	var omissible []*Field
+	for _, field := range c.PeriodFields {
+		if values[field.Number] == nil && !c.hasUniqueIndexOn(field) {
+			omissible = append(omissible, field)
+		}
+	}
+	if c.SetPeriodValues(values); len(omissible) > 0 && len(c.AppendBody(nil, values)) > MaxBodyBytes {
+		for _, field := range omissible {
+			values[field.Number] = nil
+		}
+	}
+}
+
+func (c *Collection) hasUniqueIndexOn(field *Field) bool {
+	return slices.ContainsFunc(c.Indexes, func(index *Index) bool {
+		return index.Unique && slices.ContainsFunc(index.Columns, func(column Column) bool { return column.Field == field })
+	})
 }

@@ -37,7 +37,7 @@ func (s *Schema) Decode(document Document) (Record, error) {
 func (c *Collection) Encode(fields map[string]any) (Document, error) {
 	values, err := c.encodeValues(fields)
 	if err == nil {
-		c.SetPeriodValues(values)
+		c.SetImportedPeriodValues(values)
 		err = c.checkValues(values, nil, c.BlockTimeField)
 	}
 	if err != nil {
