@@ -70,3 +70,16 @@ func TestTakedownPurgesWholeTreesOnlyBeforeVersion4(t *testing.T) {
 		}
 	}
 }
+
+// A restore needs that hash once the tombstone has been dropped with its collection.
+func TestKnownIssueTakedownOfVersion4OrOfAnImportLeavesNoKeyHash(t *testing.T) {
+	for rules, expectedCount := range map[state.RulesVersion]int{state.RulesVersion4: 0, state.RulesVersion5: 1} {
+		f, takedowns := newDefaultFixture(t), state.TakedownSet{}
+		f.rules = rules
+		f.expectStatus(write.Applied, "moderator", newKeyOperation(write.Takedown, "posts", "p"))
+		f.expectStatus(write.Applied, "admin", f.newTombstoneImport("imported", true))
+		if err := takedowns.AddOperations(f.store.Latest(), 0); err != nil || len(takedowns) != expectedCount {
+			t.Errorf("rules version %d: %d takedowns have a hash, with the error %v, expected %d", rules, len(takedowns), err, expectedCount)
+		}
+	}
+}

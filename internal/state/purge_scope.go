@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 // fingerprintsTree has, from RulesVersion4 on, a key for each takedown operation: its height, the fingerprint of the document, and
 // the name of its collection as a key component. So a replica knows what to erase after a restart or a state sync too.
+// From RulesVersion5 on, the SHA-256 of the primary key follows. So a restore can repeat a takedown whose tombstone was dropped with its collection.
 const (
 	fingerprintsTree = "$fingerprints"
 	fingerprintBytes = 4
@@ -26,21 +28,35 @@ func (e *execution) writeFingerprints(batch *store.Batch) {
 	for _, record := range e.records {
 		if e.rules >= RulesVersion4 && isTakedownRecord(record) {
 			key := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, e.height), uint32(store.ComputeFingerprint(record.Key)))
-			batch.Tree(fingerprintsTree, trie.Plain).Put(append(key, getTakedownKey(record.Collection)...), nil)
+			if key = append(key, getTakedownKey(record.Collection)...); e.rules >= RulesVersion5 {
+				keyHash := sha256.Sum256(record.Key)
+				key = append(key, keyHash[:]...)
+			}
+			batch.Tree(fingerprintsTree, trie.Plain).Put(key, nil)
 		}
 	}
+}
+
+// visitFingerprints calls visit for each takedown of fingerprintsTree above afterHeight. keyHash is empty for one of RulesVersion4.
+func visitFingerprints(snapshot *store.Snapshot, afterHeight uint64, visit func(fingerprint store.Fingerprint, collectionName string, keyHash []byte)) error {
+	keys := trie.Range{Start: binary.BigEndian.AppendUint64(nil, afterHeight+1)}
+	if err := snapshot.Tree(fingerprintsTree).ScanKeys(keys, false, 0, func(key []byte) bool {
+		name, keyHash := schema.String.CutComponent(key[heightBytes+fingerprintBytes:])
+		visit(store.Fingerprint(binary.BigEndian.Uint32(key[heightBytes:])), string(schema.String.DecodeComponent(name)), keyHash)
+		return true
+	}); err != nil {
+		return fmt.Errorf("read the fingerprints of the takedowns: %w", err)
+	}
+	return nil
 }
 
 // GetPurgeScope returns what a store must erase for the takedowns, and for the data that was dropped, after afterHeight and up to snapshot.
 func GetPurgeScope(snapshot *store.Snapshot, afterHeight uint64) (scope store.PurgeScope, err error) {
 	hasFingerprint := map[string]bool{}
-	keys := trie.Range{Start: binary.BigEndian.AppendUint64(nil, afterHeight+1)}
-	if err := snapshot.Tree(fingerprintsTree).ScanKeys(keys, false, 0, func(key []byte) bool {
-		scope.Fingerprints = append(scope.Fingerprints, store.Fingerprint(binary.BigEndian.Uint32(key[heightBytes:])))
-		hasFingerprint[string(schema.String.DecodeComponent(key[heightBytes+fingerprintBytes:]))] = true
-		return true
+	if err := visitFingerprints(snapshot, afterHeight, func(fingerprint store.Fingerprint, collectionName string, _ []byte) {
+		scope.Fingerprints, hasFingerprint[collectionName] = append(scope.Fingerprints, fingerprint), true
 	}); err != nil {
-		return scope, fmt.Errorf("read the fingerprints of the takedowns: %w", err)
+		return scope, err
 	}
 	if scope.WholeTrees, err = listTreesToPurge(snapshot, afterHeight, nil); err != nil {
 		return scope, err

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -28,6 +29,16 @@ func (s TakedownSet) AddState(snapshot *store.Snapshot) error {
 			s[string(key)] = true
 		}
 		return true
+	})
+}
+
+// AddOperations adds the takedowns that snapshot has executed above afterHeight, by RulesVersion5 or later. Unlike AddState, it also finds
+// those of a collection that has been dropped since.
+func (s TakedownSet) AddOperations(snapshot *store.Snapshot, afterHeight uint64) error {
+	return visitFingerprints(snapshot, afterHeight, func(_ store.Fingerprint, collectionName string, keyHash []byte) {
+		if len(keyHash) == sha256.Size {
+			s[string(write.AppendHashedTombstoneKey(nil, collectionName, [sha256.Size]byte(keyHash)))] = true
+		}
 	})
 }
 

@@ -10,10 +10,14 @@ import (
 
 // AppendTombstoneKey appends the primary key of the tombstone of the document of source with this key.
 func AppendTombstoneKey(destination []byte, source *schema.Collection, key []byte) []byte {
-	hash := sha256.Sum256(key)
+	return AppendHashedTombstoneKey(destination, source.Name, sha256.Sum256(key))
+}
+
+// AppendHashedTombstoneKey is AppendTombstoneKey for the SHA-256 of a primary key.
+func AppendHashedTombstoneKey(destination []byte, sourceName string, hash [sha256.Size]byte) []byte {
 	var text [2 * sha256.Size]byte
 	hex.Encode(text[:], hash[:])
-	return schema.String.AppendComponent(schema.String.AppendComponent(destination, schema.Value(source.Name)), text[:])
+	return schema.String.AppendComponent(schema.String.AppendComponent(destination, schema.Value(sourceName)), text[:])
 }
 
 // FindTombstoneSource returns the collection of the tombstone with this valid primary key. It fails for

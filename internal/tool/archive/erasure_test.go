@@ -189,3 +189,41 @@ func TestKnownIssueRestoreOfAFileUndoesALaterTakedown(t *testing.T) {
 	f.addSnapshot(archive.SnapshotOptions{})
 	f.requireRestore(archive.Target{}, texts)
 }
+
+// changeNotes declares or drops a last collection, "notes", and waits for the end of that change.
+func (f *fixture) changeNotes(isDropped bool) {
+	f.t.Helper()
+	text, err := f.session.FetchSchema(f.t.Context())
+	requireNoError(f.t, err)
+	var definition map[string]any
+	requireNoError(f.t, json.Unmarshal(text, &definition))
+	collections := definition["collections"].([]any)
+	if definition["drop"] = []string{}; isDropped {
+		definition["collections"], definition["drop"] = collections[:len(collections)-1], []string{"notes"}
+	} else {
+		definition["collections"] = append(collections, json.RawMessage(
+			`{"name": "notes", "primary_key": ["id"], "fields": [{"name": "id", "type": "int"}], "write": {"takedown_roles": ["moderator"]}}`))
+	}
+	text, err = json.Marshal(definition)
+	requireNoError(f.t, err)
+	f.write(proofjoin.SetSchema(text))
+	requireNoError(f.t, f.session.WaitForSchemaChange(f.t.Context()))
+}
+
+// The archive has neither the block of the takedown nor a state with its tombstone.
+func TestRestoreRepeatsATakedownWhoseCollectionWasDroppedInAGap(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	getKey := func(id int) proofjoin.Fields { return proofjoin.Fields{"id": id} }
+	f.changeNotes(false)
+	f.write(proofjoin.Put("notes", getKey(1)), proofjoin.Put("notes", getKey(2)))
+	height := f.addSnapshot(archive.SnapshotOptions{}).Header.Height
+	f.write(proofjoin.Takedown("notes", getKey(2)))
+	f.changeNotes(true)
+	f.addSnapshot(archive.SnapshotOptions{})
+
+	f.restoreCluster(archive.Target{Height: height})
+	f.write(proofjoin.Update("notes", getKey(1)))
+	_, err := f.session.Write(t.Context(), f.key, proofjoin.Put("notes", getKey(2)))
+	requireError(t, err, "key_deleted")
+}

@@ -66,7 +66,7 @@ type trialRunner struct {
 }
 
 // collectErasures finds the takedowns and deletions after the point. The last state of a history has them all, except the
-// takedowns of a collection that has been dropped. So this also runs each span before a schema change.
+// imported takedowns, and those of rules version 4, of a collection that has been dropped. So this also runs each span before a schema change.
 func (t *trialRunner) collectErasures(ctx context.Context) error {
 	p := t.point
 	for _, s := range p.spans[p.spanIndex:] {
@@ -110,7 +110,7 @@ func (t *trialRunner) runTrial(ctx context.Context, base *snapshot, blocks []blo
 		return nil
 	})
 	if err == nil && collectsTakedowns {
-		err = t.takedowns.AddState(r.store.Latest())
+		err = errors.Join(t.takedowns.AddState(r.store.Latest()), t.takedowns.AddOperations(r.store.Latest(), t.point.Height))
 	}
 	if err == nil && collectsTakedowns && base.RestoreHeight == t.point.base.RestoreHeight {
 		err = t.deletedAccounts.AddState(r.store.Latest())
