@@ -17,9 +17,14 @@ The same limit kept the backlog of a shorter outage although it was growing, whi
 
 I also let the check spare the calls that began in the outage, so that they would not be retried until their timeouts. It halved the timeouts with a warm cache. With a cold one, up to 40% more calls failed, until 12.6 s.
 
+**That alone was wrong on real processes.** Four voters near their capacity had only 4.9 to 7.1 s of work in the leader's queue at the check, while their calls were timing out. The rest was at the clients or in the intakes, or had timed out.
+Two such runs passed the check and failed calls until 14 and 20 s. The rule that an expired write ends the recovery missed them too, because those writes were proposed in time and only their receipts were late.
+So that rule now applies from 3.5 s on, to a next write that is [late](short-timeouts-failed-in-an-overload.md). With 1.5 times that margin from 3.5 s, or with a margin of 2 s from 5 s, the model failed calls at half of the capacity.
+[The real runs](../outage-backlog.md#on-disk-with-compared-answers) followed.
+
 **Cost.** At 0.8, an outage of 4 s now fails calls in 23 runs, not 5, though in time. A backlog of 7 s that does not grow is kept, with its latency.
 
-**What remains.** The test has three seeds, and 3 of the first two columns' 60 runs still fail. The rate of 1.5 s has an error of about one block, and a later check would miss the 10 s.
+**What remains.** The test has three seeds, and 2 of the first two columns' 60 runs still fail with the final rule. The rate of 1.5 s has an error of about one block, and a later check would miss the 10 s.
 
-**Tests.** `TestCrashAtHalfTheCapacityFailsNoCall`, with 0.3 again. `TestBacklogOfAnOutageIsRefusedEarlyOrNotAtAll` required the refusal of a backlog of 7 s at 95% and at 100%, which without hedges fails no call if it is kept.
+**Tests.** `TestCrashAtHalfTheCapacityFailsNoCall`, with 0.3 again, and `TestBacklogIsRefusedEarlyIfItsCallsWouldTimeOutBeforeTheirReceipts`. `TestBacklogOfAnOutageIsRefusedEarlyOrNotAtAll` required the refusal of a backlog of 7 s at 95% and at 100%, which without hedges fails no call if it is kept.
 It now requires none at 95%, and an early one for two backlogs that grow.

@@ -41,7 +41,7 @@ type entry struct {
 
 func (e *entry) isRemoved() bool { return e.heapIndex < 0 }
 
-// hasExpired reports whether every request for e has a deadline before receiptTime.
+// isLate reports whether every request for e has a deadline before receiptTime.
 // The queue omits such a write, because its execution would only delay those that can still succeed.
 func (e *entry) isLate(receiptTime time.Time) bool {
 	for waiting := e; waiting != nil; waiting = waiting.duplicate {

@@ -45,7 +45,7 @@ func (q *Queue) removeLate(now time.Time, late *entry, latency time.Duration, re
 	if latency > 0 && (q.isOverloaded || late.backlogOffset != 0) {
 		return q.refuseEntry(now, late, refusals)
 	}
-	if late.backlogOffset == 0 && q.recovery.addDroppedWrite(now.Sub(late.request.arrival)) {
+	if late.backlogOffset == 0 && !q.recovery.excusesDrops() {
 		q.droppedWork += late.allowance
 	}
 	q.remove(late, false)

@@ -35,3 +35,51 @@ func TestKnownIssueCrashNearTheCapacityFailsWrites(t *testing.T) {
 		}
 	}
 }
+
+// measureLongestRetryTime returns the longest time from a call's start to its proposal in a lasting overload of twice the capacity. One client
+// sends large requests, and retries each that is refused at the next of replicaCount replicas, up to 8 attempts.
+func measureLongestRetryTime(replicaCount int) (longestTime time.Duration) {
+	const requestWriteCount, blockInterval, maxAttemptCount, warmUp = 40, 2 * testInterval, 8, 10 * time.Second
+	type call struct {
+		names                      []string
+		start                      time.Time
+		replicaIndex, attemptCount int
+	}
+	d, gates, byFirstName := newQueueDriver(), make([]Gate, replicaCount), map[string]*call{}
+	sendCall := func(sent *call) {
+		for sent.attemptCount < min(maxAttemptCount, replicaCount) {
+			sent.replicaIndex, sent.attemptCount = (sent.replicaIndex+1)%replicaCount, sent.attemptCount+1
+			if admit(&gates[sent.replicaIndex], d.now, encodeWrites(sent.names...)) {
+				d.addRequest(sent.names...)
+				return
+			}
+		}
+	}
+	for number := range int(3 * warmUp / testInterval) {
+		added := &call{names: listNames(fmt.Sprint(number, "."), requestWriteCount), start: d.now, replicaIndex: 7 * number}
+		byFirstName[added.names[0]] = added
+		sendCall(added)
+		proposed, refused := d.takeAfter(testInterval, requestWriteCount*(number%int(blockInterval/testInterval)))
+		for _, name := range proposed {
+			if finished := byFirstName[name]; finished != nil {
+				if gates[finished.replicaIndex].AddResults(d.now, encodeWrites(finished.names...)); number > int(warmUp/testInterval) {
+					longestTime = max(longestTime, d.now.Sub(finished.start))
+				}
+			}
+		}
+		for _, name := range refused {
+			if retried := byFirstName[name]; retried != nil {
+				gates[retried.replicaIndex].AddRefusal(d.now, nil, false)
+				sendCall(retried)
+			}
+		}
+	}
+	return longestTime
+}
+
+// Each Gate admits a probe in each probeInterval. With many replicas those exceed the capacity, so most attempts wait for the leader's refusal.
+func TestKnownIssueRetriesAtManyReplicasDelayWritesInAnOverload(t *testing.T) {
+	if few, many := measureLongestRetryTime(4), measureLongestRetryTime(31); many < 2*few || many < burstWait {
+		t.Errorf("the longest time is %v with 4 replicas and %v with 31, expected at least twice as long and 1.5s", few, many)
+	}
+}

@@ -389,7 +389,8 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
 	mayTakeAll := q.byteCount <= min(limit.Bytes, maxBytes) && q.allowance <= limit.Work && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder && q.split == nil
-	if q.recovery.outage > 0 {
+	if q.recovery.outage > 0 && len(q.byPriority) > 0 {
+		q.recovery.addNextWrite(now, now.Add(limit.Forecast.getLatency(limit.Work)), q.byPriority[0])
 		limit.Forecast = Forecast{} // The calls of an outage need all the time that they have left.
 	}
 	q.checkDroppedWork(now)

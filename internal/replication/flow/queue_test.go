@@ -31,6 +31,8 @@ type queueDriver struct {
 	requests [][]string
 	// lastRefusals are those of the last call of takeAfter.
 	lastRefusals []Refusal
+	// forecast is that of each block of takeAfter.
+	forecast Forecast
 }
 
 func newQueueDriver() *queueDriver {
@@ -83,7 +85,9 @@ func (d *queueDriver) takeAfter(delay time.Duration, writeCount int) (proposed, 
 	d.now = d.now.Add(delay)
 	d.ReportCertificate(d.now)
 	var batch Batch
-	batch, d.lastRefusals = d.TakeBlock(d.now, limitWrites(writeCount), math.MaxInt)
+	limit := limitWrites(writeCount)
+	limit.Forecast = d.forecast
+	batch, d.lastRefusals = d.TakeBlock(d.now, limit, math.MaxInt)
 	for _, data := range batch.Writes {
 		proposed = append(proposed, strings.TrimRight(string(data[len(write.PeekSigner(data)):]), "\x00"))
 	}

@@ -15,6 +15,8 @@ const (
 	// drainCheckDelay is as late as possible, because a cold cache at half of the capacity at first drains no faster than a warm one at
 	// the capacity. The SDKs retry refused writes for about 4 s more, so the failures still end within callTimeout of the outage.
 	drainCheckDelay = callTimeout / 2
+	// sampleDelay is when the oldest calls have left, and the measurement of the rate begins.
+	sampleDelay = drainCheckDelay - burstWait
 	// drainTolerance covers the error of that rate, which is about one of its seven blocks.
 	drainTolerance = time.Second
 )
@@ -23,10 +25,11 @@ const (
 //
 // A backlog that grows, as the hedges of its calls can make it near the capacity, would be refused much later. So it is checked once,
 // drainCheckDelay after the outage, and refused if it takes longer than the outage at the rate of the last burstWait.
+// That misses the part which is at the clients or in an intake. So from sampleDelay on, a late write also ends the recovery.
 // See journal/outage-backlog.md.
 //
 // Invariant: from maxStall on, the extension is at most the least value that the longest wait has had since. So a backlog that has passed
-// the check is refused once it grows by burstWait, or when a call times out in it. An extension that outlasted its
+// the check is refused once it grows by burstWait. An extension that outlasted its
 // backlog would let calls time out before their refusal, and no Gate would limit them.
 type recovery struct {
 	// lastCertificate is zero before the first.
@@ -55,7 +58,7 @@ func (r *recovery) addCertificate(now time.Time) {
 // longestWait is that of any write that it has left.
 func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units, longestWait time.Duration) {
 	elapsed := now.Sub(r.start)
-	if r.sampledWork += blockWork; elapsed <= drainCheckDelay-burstWait {
+	if r.sampledWork += blockWork; elapsed <= sampleDelay {
 		r.sampleStart, r.sampledWork = now, 0
 	}
 	if elapsed >= maxStall { // Until then, the backlog may still be at the clients or in an intake.
@@ -71,11 +74,13 @@ func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units, lon
 	}
 }
 
-// addDroppedWrite takes the wait of a dropped write whose account has no backlog. It reports whether that
-// write counts toward an overload. Until the check none does, because the outage has used up the timeouts of its calls.
-func (r *recovery) addDroppedWrite(wait time.Duration) (isCounted bool) {
-	if r.isChecked && wait > burstWait {
+// addNextWrite takes the first write in the order of a block, and the predicted time of its receipt.
+func (r *recovery) addNextWrite(now, receiptTime time.Time, next *entry) {
+	hasWaited := next.backlogOffset == 0 && now.Sub(next.request.arrival) > burstWait
+	if now.Sub(r.start) > sampleDelay && hasWaited && next.isLate(receiptTime) {
 		r.outage = 0
 	}
-	return r.outage == 0 || r.isChecked
 }
+
+// excusesDrops reports whether dropped writes do not count toward an overload, because the outage has used up the timeouts of their calls.
+func (r *recovery) excusesDrops() bool { return r.outage > 0 && !r.isChecked }

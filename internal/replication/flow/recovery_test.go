@@ -88,3 +88,15 @@ func TestExpiryAfterTheCheckEndsTheExtendedWait(t *testing.T) {
 		t.Errorf("the first refusal is after %v, expected from 7s to 12s, with the first expiry", elapsed)
 	}
 }
+
+// The backlog of 4 s passes the check, and no call expires in the queue. A full window delays each receipt by 0.7 s or more.
+func TestBacklogIsRefusedEarlyIfItsCallsWouldTimeOutBeforeTheirReceipts(t *testing.T) {
+	for timeout, isRefusalExpected := range map[time.Duration]bool{4500 * ms: true, 5500 * ms: false} {
+		d := newDriverAfterOutage()
+		d.forecast = Forecast{testCost, testCost.getWork(windowTime), windowTime}
+		elapsed := d.measureTimeToRefusal(timeout, newPulse(0, testInterval, 4000, 100))
+		if isRefusalExpected && elapsed >= drainCheckDelay || !isRefusalExpected && elapsed < time.Minute {
+			t.Errorf("timeout %v: the first refusal is after %v, expected one before 5s to be %t, and no later one", timeout, elapsed, isRefusalExpected)
+		}
+	}
+}
