@@ -47,5 +47,5 @@ func (m *statusMonitor) summarizePeriod(start, end time.Time) (string, error) {
 		}
 	}
 	cores := (last.CPUSeconds - first.CPUSeconds) / last.Time.Sub(first.Time).Seconds()
-	return fmt.Sprintf("cores %.1f height_gap_ms %d new_terms %d", cores, maxGap.Milliseconds(), last.Term-first.Term), nil
+	return fmt.Sprintf("cores %.2f height_gap_ms %d new_terms %d", cores, maxGap.Milliseconds(), last.Term-first.Term), nil
 }

@@ -38,13 +38,32 @@ func (p *executionPriority) finishBlock() {
 	}
 }
 
-func (p *executionPriority) isActive(now time.Time) bool {
-	end := p.end.Load()
-	return end != nil && now.Before(*end)
+func (p *executionPriority) getPhase(now time.Time) ExecutionPhase {
+	switch end := p.end.Load(); {
+	case end == nil:
+		return ExecutionIdle
+	case now.Before(*end):
+		return ExecutionPrioritized
+	}
+	return ExecutionContinuous
 }
 
-// HasExecutionPriority reports whether the work of clients should start only on idle processors.
-func (r *Replica) HasExecutionPriority(now time.Time) bool {
-	p := r.pipeline.Load()
-	return p != nil && p.priority.isActive(now)
+// ExecutionPhase says how the work of clients shares the processors with execution.
+type ExecutionPhase int
+
+const (
+	// ExecutionIdle means that no block with writes executes.
+	ExecutionIdle ExecutionPhase = iota
+	// ExecutionPrioritized means that the work of clients should start only on idle processors.
+	ExecutionPrioritized
+	// ExecutionContinuous means that execution has not paused for priorityDuration, and takes all the time that it is left.
+	ExecutionContinuous
+)
+
+// GetExecutionPhase takes no lock.
+func (r *Replica) GetExecutionPhase(now time.Time) ExecutionPhase {
+	if p := r.pipeline.Load(); p != nil {
+		return p.priority.getPhase(now)
+	}
+	return ExecutionIdle
 }

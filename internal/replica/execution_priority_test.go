@@ -8,24 +8,24 @@ import (
 func TestExecutionHasPriorityOnlyBrieflyAfterAPause(t *testing.T) {
 	var priority executionPriority
 	now := time.Now()
-	requirePriority := func(situation string, expected bool) {
+	requirePriority := func(situation string, expected ExecutionPhase) {
 		t.Helper()
-		if actual := priority.isActive(now); actual != expected {
-			t.Errorf("%s: isActive is %t, expected %t", situation, actual, expected)
+		if actual := priority.getPhase(now); actual != expected {
+			t.Errorf("%s: the phase is %d, expected %d", situation, actual, expected)
 		}
 	}
-	requirePriority("no block", false)
+	requirePriority("no block", ExecutionIdle)
 	priority.startBlock(now)
-	requirePriority("a block has started", true)
+	requirePriority("a block has started", ExecutionPrioritized)
 	priority.finishBlock()
-	requirePriority("it has ended early", false)
+	requirePriority("it has ended early", ExecutionIdle)
 	priority.startBlock(now)
 	now = now.Add(priorityDuration)
-	requirePriority("a long block", false)
+	requirePriority("a long block", ExecutionContinuous)
 	priority.startBlock(now)
 	priority.finishBlock()
-	requirePriority("a block follows without a pause", false)
+	requirePriority("a block follows without a pause", ExecutionContinuous)
 	priority.finishBlock()
 	priority.startBlock(now)
-	requirePriority("a block follows a pause", true)
+	requirePriority("a block follows a pause", ExecutionPrioritized)
 }

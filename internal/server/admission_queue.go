@@ -22,9 +22,12 @@ const (
 	maxQueueTimeout = 8 * time.Second
 	// taskOverhead is about the time to receive a request and send its response, which no task measures.
 	taskOverhead = 25 * time.Microsecond
+	// continuationLead is the time by which a flow may exceed its share to finish a request. Without it, each flow has one in
+	// progress, and each step of each waits for a round of all flows.
+	continuationLead = 20 * time.Millisecond
 	// maxRunnablePerProcessor limits the goroutines that admitted tasks can put ahead of a step of consensus or execution.
 	maxRunnablePerProcessor = 4
-	// A class has flowCount flows for small bodies, and as many for large ones. They fill taskClass.queuedFlows.
+	// A class has flowCount flows, which fill taskClass.queuedFlows.
 	flowCount = 32
 )
 
@@ -34,7 +37,7 @@ const (
 // that class's. So a flood delays only its own flow, whatever its requests cost. See journal/admission.md.
 //
 // Invariants:
-//   - The next task is from the class, and within it from the flow, with the least usedTime.
+//   - The next task is from the class, and within it from the flow, with the least usedTime, less any continuationLead.
 //   - A class or flow without a queued task saves no time for later: push raises its usedTime to that of the last one served.
 //   - A stall that delays many tasks at once puts their class or flow behind by no more than its length on all processors.
 //   - The queued tasks of one flowKey are in one flow, which was empty or the shortest when the first arrived. So a flood from
@@ -56,13 +59,13 @@ type taskClass struct {
 	maxActiveCount int
 	// minTimeout is the least time for which a new request may wait.
 	minTimeout time.Duration
-	flows      [2 * flowCount]taskFlow
+	flows      [flowCount]taskFlow
 	// Bit n of queuedFlows is set while flows[n] has a task.
-	queuedFlows uint64
+	queuedFlows uint32
 	// assignments has an element for each flowKey with a queued task.
 	assignments map[flowKey]flowAssignment
 	activeCount int
-	// virtualTime is the highest usedTime at which a flow has started a task.
+	// virtualTime is the highest rank at which a flow has started a task.
 	usedTime, virtualTime time.Duration
 }
 
@@ -78,41 +81,37 @@ type taskFlow struct {
 
 type flowAssignment struct{ flowIndex, taskCount int32 }
 
-// flowKey is a hash that separates clients, and the sizes of one address's requests, since that may be a load balancer. Modulo the
-// length of taskClass.flows, it is the flow that its tasks prefer, so that a client with one request at a time keeps its usedTime.
+// flowKey is a hash that separates clients, and the sizes of one address's requests, since that may be a load balancer. Modulo
+// flowCount, it is the flow that its tasks prefer, so that a client with one request at a time keeps its usedTime.
 type flowKey uint64
 
 var flowSeed = maphash.MakeSeed()
 
 func getFlowKey(client netip.Addr, bodyBytes int) flowKey {
-	return hashFlowKey(client, bodyBytes, bits.Len(uint(bodyBytes>>9))/2)
+	return hashFlowKey(client, bits.Len(uint(bodyBytes>>9))/2)
 }
 
 // getLargeReadFlowKey separates the reads of one address by the power of two of their cost, which is 0 for a large body.
-func getLargeReadFlowKey(client netip.Addr, bodyBytes, cost int) flowKey {
-	return hashFlowKey(client, bodyBytes, bits.Len(uint(cost)))
+func getLargeReadFlowKey(client netip.Addr, cost int) flowKey {
+	return hashFlowKey(client, bits.Len(uint(cost)))
 }
 
-func hashFlowKey(client netip.Addr, bodyBytes, sizeClass int) flowKey {
-	key := flowKey(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16())+uint64(sizeClass)) &^ flowCount
-	if bodyBytes > smallBodyBytes { // A flood of large bodies from many addresses then shares no flow with a phone.
-		key |= flowCount
-	}
-	return key
+func hashFlowKey(client netip.Addr, sizeClass int) flowKey {
+	return flowKey(maphash.Comparable(flowSeed, clientaddress.GetPrefix(client).Addr().As16()) + uint64(sizeClass))
 }
 
 // assignFlow counts a queued task of key, and returns the index of its flow.
 func (c *taskClass) assignFlow(key flowKey) int {
 	assigned := c.assignments[key]
 	if assigned.taskCount == 0 {
-		assigned.flowIndex = c.findShortestFlow(int32(key % (2 * flowCount)))
+		assigned.flowIndex = c.findShortestFlow(int32(key % flowCount))
 	}
 	assigned.taskCount++
 	c.assignments[key] = assigned
 	return int(assigned.flowIndex)
 }
 
-// findShortestFlow searches the half of c.flows that has preferredIndex.
+// findShortestFlow returns preferredIndex unless another flow is shorter.
 func (c *taskClass) findShortestFlow(preferredIndex int32) int32 {
 	shortestIndex := preferredIndex
 	for offset := int32(1); offset < flowCount && c.flows[shortestIndex].length > 0; offset++ {
@@ -164,14 +163,14 @@ func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int)
 	for _, class := range q.classes {
 		var leastUsed *taskFlow
 		for remaining := class.queuedFlows; remaining != 0; remaining &= remaining - 1 {
-			flow := &class.flows[bits.TrailingZeros64(remaining)]
+			flow := &class.flows[bits.TrailingZeros32(remaining)]
 			if flow.hasOverdueArrival(now, max(arrivalTimeout, class.minTimeout)) {
 				return q.remove(flow.arrivals.oldest), true
 			}
 			if flow.continuations.getMaxAge(now) >= maxQueueTimeout {
 				return q.remove(flow.continuations.oldest), true
 			}
-			if leastUsed == nil || flow.usedTime < leastUsed.usedTime {
+			if leastUsed == nil || flow.getRank() < leastUsed.getRank() {
 				leastUsed = flow
 			}
 		}
@@ -183,9 +182,10 @@ func (q *admissionQueue) pop(now time.Time, hasCapacity bool, runnableCount int)
 	if nextClass == nil {
 		return nil, false
 	}
+	rank := nextFlow.getRank()
 	t = q.remove(nextFlow.getNext(now, nextClass.minTimeout/newestFirstDivisor))
 	q.virtualTime = max(q.virtualTime, nextClass.usedTime)
-	nextClass.virtualTime = max(nextClass.virtualTime, nextFlow.usedTime)
+	nextClass.virtualTime = max(nextClass.virtualTime, rank)
 	q.activeCount++
 	nextClass.activeCount++
 	nextClass.usedTime += taskOverhead
@@ -199,7 +199,7 @@ func (q *admissionQueue) finish(t *task, duration time.Duration) {
 	q.activeCount--
 	class.activeCount--
 	class.usedTime = q.addUsedTime(class.usedTime, q.virtualTime, duration)
-	flow.usedTime = q.addUsedTime(flow.usedTime, class.virtualTime, duration)
+	flow.usedTime = q.addUsedTime(flow.usedTime, class.virtualTime+continuationLead, duration)
 }
 
 // tryMove continues t, which has been active for duration, in class. It reports false if t would have to wait, or the queue is long.
@@ -229,6 +229,14 @@ func (q *admissionQueue) remove(t *task) *task {
 	}
 	q.length--
 	return t
+}
+
+// getRank orders the flows of a class.
+func (f *taskFlow) getRank() time.Duration {
+	if f.continuations.oldest != nil {
+		return f.usedTime - continuationLead
+	}
+	return f.usedTime
 }
 
 // hasOverdueArrival reports whether the oldest new request should be refused. Before maxQueueTimeout, that takes a request

@@ -134,6 +134,36 @@ func TestContinuationPrecedesNewRequestsAndOutlastsTheirTimeout(t *testing.T) {
 	}
 }
 
+// countRequestsInProgress serves a backlog of requests of stepCount steps in each flow, and returns the most that had begun at once.
+func countRequestsInProgress(stepCount int, stepTime time.Duration) (maxCount int) {
+	queue, stepCounts := &admissionQueue{processorCount: 1}, map[*task]int{}
+	class := queue.addClass()
+	for index := range 10 * flowCount {
+		queue.push(&task{class: class, flowKey: flowKey(index)})
+	}
+	for queue.length > 0 {
+		next, _ := queue.pop(time.Time{}, true, 0)
+		queue.finish(next, stepTime)
+		stepCounts[next]++
+		if maxCount = max(maxCount, len(stepCounts)); stepCounts[next] == stepCount {
+			delete(stepCounts, next)
+		} else {
+			next.isContinuation = true
+			queue.push(next)
+		}
+	}
+	return maxCount
+}
+
+func TestShortRequestFinishesBeforeOtherFlowsBeginTheirs(t *testing.T) {
+	if count := countRequestsInProgress(10, continuationLead/20); count != 1 {
+		t.Errorf("%d short requests were in progress at once, expected 1", count)
+	}
+	if count := countRequestsInProgress(100, continuationLead/20); count != flowCount {
+		t.Errorf("%d long requests were in progress at once, expected one for each of the %d flows", count, flowCount)
+	}
+}
+
 func TestClassWithoutAnActiveTaskNeedsNoCapacity(t *testing.T) {
 	queue := &admissionQueue{processorCount: 1}
 	class := queue.addClass()
@@ -153,15 +183,13 @@ func TestFlowsSeparateAddressesAndSizes(t *testing.T) {
 	}
 	queue := &admissionQueue{processorCount: 1}
 	class := queue.addClass()
-	for index, bodyBytes := range []int{100, smallBodyBytes + 1} {
-		for _, address := range listAddresses(10_000) {
-			queued := &task{class: class, flowKey: getFlowKey(address, bodyBytes)}
-			queue.push(queued)
-			used[queued.flowIndex] = true
-		}
-		if expected := (index + 1) * flowCount; len(used) != expected {
-			t.Errorf("10,000 addresses with bodies of up to %d bytes use %d flows, expected %d", bodyBytes, len(used), expected)
-		}
+	for _, address := range listAddresses(10_000) {
+		queued := &task{class: class, flowKey: getFlowKey(address, 100)}
+		queue.push(queued)
+		used[queued.flowIndex] = true
+	}
+	if len(used) != flowCount {
+		t.Errorf("10,000 addresses use %d flows, expected %d", len(used), flowCount)
 	}
 }
 
@@ -203,7 +231,7 @@ func TestFloodFromOneClientFailsNoRequestOfAnother(t *testing.T) {
 	timeoutCounts := countTimeouts(t, func(millisecond int) []flowKey {
 		keys := []flowKey{floodKey, floodKey, floodKey}
 		for index := 1; index <= burstLength && millisecond%500 == 499; index++ {
-			keys = append(keys, floodKey+flowKey(index*2*flowCount))
+			keys = append(keys, floodKey+flowKey(index*flowCount))
 		}
 		return keys
 	})

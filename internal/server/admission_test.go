@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -139,7 +140,7 @@ func TestClientThatStallsItsBodyHoldsNoAdmission(t *testing.T) {
 	isReleased := func() bool {
 		s.loop.mutex.Lock()
 		defer s.loop.mutex.Unlock()
-		return s.transfers.getUsedBytes() == 4*smallBodyBytes && s.loop.queue.length == 0 && s.routes[api.WritePath].class.activeCount == 0
+		return s.transfers.getUsedBytes() == 4*smallBodyBytes && s.loop.queue.length == 0 && s.routes[api.WritePath].uploadClass.activeCount == 0
 	}
 	// The request's own timeout would release it too, and also its memory.
 	for start := time.Now(); !isReleased(); time.Sleep(time.Millisecond) {
@@ -147,4 +148,32 @@ func TestClientThatStallsItsBodyHoldsNoAdmission(t *testing.T) {
 			t.Fatal("the upload was active for as long as it had memory, expected a release while it waits for its client")
 		}
 	}
+}
+
+func TestQueuedUploadHasNoBodyAndLeavesSmallRequestsTheirClass(t *testing.T) {
+	const bodyBytes = 3 * smallBodyBytes
+	s, address, _ := startServer(t, config.Settings{})
+	route, client := s.routes[api.WritePath], connect(t, address, nil)
+	s.loop.addActiveTasks(math.MaxInt16)
+	upload := fmt.Sprintf("POST %s HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n\r\n%s", api.WritePath, bodyBytes, make([]byte, bodyBytes))
+	client.send(upload)
+	for start := time.Now(); s.loop.getQueueLength() == 0 && time.Since(start) < time.Minute; {
+		time.Sleep(time.Millisecond)
+	}
+	s.loop.mutex.Lock()
+	var queued *task
+	for _, flow := range route.uploadClass.flows {
+		queued = cmp.Or(queued, flow.arrivals.oldest)
+	}
+	if queued == nil || queued.request == nil || queued.request.body != nil || route.class.queuedFlows != 0 {
+		t.Errorf("the task of the uploadClass is %+v, expected one without a goroutine or a body, and no other", queued)
+	} else {
+		queued.enqueueTime = queued.enqueueTime.Add(-maxQueueTimeout)
+	}
+	s.loop.mutex.Unlock()
+	s.loop.wake()
+	client.requireResponse(http.MethodPost, http.StatusTooManyRequests)
+	s.loop.addActiveTasks(-math.MaxInt16)
+	client.send(upload)
+	client.requireResponse(http.MethodPost, api.UpgradeRequired.HTTPStatus()) // The body has version 0.
 }

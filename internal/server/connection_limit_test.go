@@ -129,3 +129,16 @@ func TestOverdueRequestIsReplacedBeforeAConnectionOfTheLargestClient(t *testing.
 		}
 	}
 }
+
+// The kernel refuses a connection before anything is known about it, so the flood takes the few that are accepted.
+func TestKnownIssueFloodAtTheConnectionLimitRefusesOtherClients(t *testing.T) {
+	now, flooding := time.Now().Add(time.Hour), openConnection{address: "192.0.2.1"}
+	limit, connections := newReachedLimit(t, now, []openConnection{flooding, flooding})
+	limit.getQueuedReadCount = func() int { return len(connections) }
+	for !limit.isFull() && limit.excessCount < 1_000_000 {
+		limit.admit(now, parseClient(flooding.address))
+	}
+	if !limit.isFull() || !limit.admit(now, parseClient("192.0.2.2")) {
+		t.Error("expected that the listener refuses a client that would be admitted; the known issue may be gone")
+	}
+}

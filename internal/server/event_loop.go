@@ -1,11 +1,13 @@
 package server
 
 import (
+	"math"
 	"runtime"
 	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
 
+	"github.com/proofjoin/proofjoin/internal/replica"
 	"github.com/proofjoin/proofjoin/internal/stack"
 )
 
@@ -17,6 +19,9 @@ const (
 	// maxBatchCredit is twice the interval at which the runtime polls the network while all processors are busy. A longer
 	// yield was a pause of the whole process.
 	maxBatchCredit = 20 * time.Millisecond
+	// The Go scheduler divides busy processors equally among the goroutines, and continuous execution with its intake has
+	// about two for each. Workers also yield, so they need more. See journal/admission.md.
+	maxWorkersPerProcessor = 3
 	// priorityBatchLength replaces batchLength while execution has priority.
 	priorityBatchLength = 2
 	// Above busyLag, the replica declines the requests that allow it. A slow voter that the quorum needs reaches
@@ -36,15 +41,16 @@ const (
 //   - Until the poller is closed, a worker is running or one is asleep in the poller.
 //   - Requests are received before queued tasks start, so the backlog is in the queue, which orders it.
 //   - Only a worker admits a task, and it yields after each batch. So consensus and execution go first.
-//   - Unless execution has priority, a batch may last as long as the yield before it. So a write overload leaves each worker half of its time.
+//   - Unless execution has priority, a batch may last as long as the yield before it, so the yields do not lower the workers' share.
 type eventLoop struct {
 	poller  *poller
 	handler loopHandler
 	// maxActiveCount limits the memory of the active tasks, most of which wait for the disk.
 	maxActiveCount int
 
-	mutex sync.Mutex
-	queue admissionQueue
+	mutex      sync.Mutex
+	queue      admissionQueue
+	queryClass *taskClass
 	// countRunnable returns the number of goroutines that wait for a processor.
 	countRunnable func() int
 	runningCount  int
@@ -57,7 +63,7 @@ type loopHandler interface {
 	serveConnection(*connection)
 	// answerRequest takes over a queued request. Unless that has timed out, it starts and releases its task.
 	answerRequest(r *request, hasTimedOut bool)
-	hasExecutionPriority(now time.Time) bool
+	getExecutionPhase(now time.Time) replica.ExecutionPhase
 	getExcessLag() time.Duration
 }
 
@@ -77,17 +83,30 @@ type worker struct {
 
 func newEventLoop(polled *poller, handler loopHandler, maxActiveCount int) *eventLoop {
 	samples := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	return &eventLoop{
+	l := &eventLoop{
 		poller: polled, handler: handler, maxActiveCount: maxActiveCount, queue: admissionQueue{processorCount: countProcessors()},
 		countRunnable: func() int {
 			runtimemetrics.Read(samples)
 			return int(samples[0].Value.Uint64())
 		},
 	}
+	// A write overload fills the run queues by itself, and must leave the queries their share. The workers' batches bound those.
+	l.queryClass = l.queue.addClass()
+	l.queryClass.maxRunnableCount = math.MaxInt
+	return l
 }
 
-// countProcessors omits the extra threads of configureScheduler. It is also the largest number of running workers, beside one that has just woken.
+// countProcessors omits the extra threads of configureScheduler.
 func countProcessors() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
+
+// getMaxWorkerCount returns the largest number of running workers, beside one that has just woken. It needs the mutex.
+// Queries that wait for the disk have their own goroutines, and so need no further workers for their share.
+func (l *eventLoop) getMaxWorkerCount(phase replica.ExecutionPhase) int {
+	if phase == replica.ExecutionContinuous && l.queryClass.activeCount <= l.runningCount {
+		return maxWorkersPerProcessor * l.queue.processorCount
+	}
+	return l.queue.processorCount
+}
 
 func (l *eventLoop) getQueueLength() int {
 	l.mutex.Lock()
@@ -145,13 +164,15 @@ func (w *worker) run() {
 			continue
 		}
 		now := time.Now()
-		excessLag := l.handler.getExcessLag()
-		hasPriority := excessLag > maxExcessLag || l.handler.hasExecutionPriority(now)
-		if w.hasFinishedBatch(now, hasPriority) {
+		phase, excessLag := l.handler.getExecutionPhase(now), l.handler.getExcessLag()
+		if excessLag > maxExcessLag {
+			phase = replica.ExecutionPrioritized
+		}
+		if w.hasFinishedBatch(now, phase == replica.ExecutionPrioritized) {
 			w.yield()
 			continue
 		}
-		t, action := l.takeTask(now, hasPriority, excessLag)
+		t, action := l.takeTask(now, phase, excessLag)
 		switch action {
 		case startAction, refuseAction:
 			w.taskCount++
@@ -201,17 +222,18 @@ const (
 )
 
 // takeTask returns a task with startAction and refuseAction.
-func (l *eventLoop) takeTask(now time.Time, hasExecutionPriority bool, excessLag time.Duration) (*task, workerAction) {
+func (l *eventLoop) takeTask(now time.Time, phase replica.ExecutionPhase, excessLag time.Duration) (*task, workerAction) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if q := &l.queue; q.length > 0 {
+	maxWorkerCount := l.getMaxWorkerCount(phase)
+	if q := &l.queue; q.length > 0 && l.runningCount <= maxWorkerCount {
 		activeLimit := max(2, l.maxActiveCount>>max(0, (excessLag-maxExcessLag)/halvingLag))
 		runnableCount := 0
 		if q.activeCount >= q.processorCount { // Tasks that have left their workers are not bounded by the batches.
 			runnableCount = l.countRunnable()
 		}
-		t, hasTimedOut := q.pop(now, q.activeCount < activeLimit && (!hasExecutionPriority || runnableCount == 0), runnableCount)
-		if t != nil && q.length > l.runningCount*batchLength/2 && l.runningCount < min(q.processorCount, activeLimit) {
+		t, hasTimedOut := q.pop(now, q.activeCount < activeLimit && (phase != replica.ExecutionPrioritized || runnableCount == 0), runnableCount)
+		if t != nil && q.length > l.runningCount*batchLength/2 && l.runningCount < min(maxWorkerCount, activeLimit) {
 			l.startWorkerLocked()
 		}
 		switch {

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replica"
 )
 
 // diskHandler makes each read wait, as for the disk, until the test sends to diskResults.
@@ -17,7 +21,9 @@ type diskHandler struct {
 
 func (h *diskHandler) serveConnection(*connection) {}
 
-func (h *diskHandler) hasExecutionPriority(time.Time) bool { return false }
+func (h *diskHandler) getExecutionPhase(time.Time) replica.ExecutionPhase {
+	return replica.ExecutionIdle
+}
 
 func (h *diskHandler) getExcessLag() time.Duration { return time.Duration(h.lag.Load()) }
 
@@ -39,14 +45,14 @@ func (h *diskHandler) enqueueRead(class *taskClass, age time.Duration) {
 func TestNoFurtherTaskStartsWhileGoroutinesWaitForProcessors(t *testing.T) {
 	const processorCount = 2
 	for _, test := range []struct {
-		runnableCount        int
-		hasExecutionPriority bool
-		expected             workerAction
+		runnableCount int
+		phase         replica.ExecutionPhase
+		expected      workerAction
 	}{
-		{processorCount*maxRunnablePerProcessor - 1, false, startAction},
-		{processorCount * maxRunnablePerProcessor, false, yieldAction},
-		{0, true, startAction},
-		{1, true, yieldAction},
+		{processorCount*maxRunnablePerProcessor - 1, replica.ExecutionIdle, startAction},
+		{processorCount * maxRunnablePerProcessor, replica.ExecutionIdle, yieldAction},
+		{0, replica.ExecutionPrioritized, startAction},
+		{1, replica.ExecutionPrioritized, yieldAction},
 	} {
 		l := newEventLoop(nil, &diskHandler{}, 100)
 		l.queue.processorCount, l.runningCount = processorCount, 1
@@ -55,7 +61,7 @@ func TestNoFurtherTaskStartsWhileGoroutinesWaitForProcessors(t *testing.T) {
 		// Each processor may have an active task in any case.
 		for index, expected := range []workerAction{startAction, startAction, test.expected} {
 			l.queue.push(&task{class: class})
-			if _, action := l.takeTask(time.Time{}, test.hasExecutionPriority, 0); action != expected {
+			if _, action := l.takeTask(time.Time{}, test.phase, 0); action != expected {
 				t.Errorf("%+v: action %d is %d, expected %d", test, index, action, expected)
 			}
 		}
@@ -118,4 +124,43 @@ func TestBatchLastsAsLongAsItsYieldUnlessExecutionHasPriority(t *testing.T) {
 			t.Errorf("%+v: the batch has finished: %v", test, actual)
 		}
 	}
+}
+
+// busyHandler keeps each worker in its first task until the test ends.
+type busyHandler struct {
+	diskHandler
+	ctx context.Context
+}
+
+func (*busyHandler) getExecutionPhase(time.Time) replica.ExecutionPhase {
+	return replica.ExecutionContinuous
+}
+
+func (h *busyHandler) answerRequest(r *request, _ bool) {
+	<-h.ctx.Done()
+	r.connection.worker.isDetached = true
+}
+
+func TestContinuousExecutionAddsWorkersUntilItPauses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const processorCount = 2
+		l := newEventLoop(nil, &busyHandler{ctx: t.Context()}, 100)
+		l.queue.processorCount, l.countRunnable = processorCount, func() int { return 0 }
+		for range 100 {
+			l.queue.push(&task{class: l.queryClass, request: &request{connection: &connection{}}, enqueueTime: time.Now()})
+		}
+		l.wake()
+		if synctest.Wait(); l.runningCount != 3*processorCount {
+			t.Fatalf("%d workers run, expected %d", l.runningCount, 3*processorCount)
+		}
+		l.queryClass.activeCount++
+		if count := l.getMaxWorkerCount(replica.ExecutionContinuous); count != processorCount {
+			t.Errorf("beside a query that waits for the disk, %d workers may run, expected %d", count, processorCount)
+		}
+		for _, expected := range []workerAction{exitAction, exitAction, exitAction, exitAction, startAction} {
+			if _, action := l.takeTask(time.Now(), replica.ExecutionIdle, 0); action != expected {
+				t.Fatalf("after a pause of execution, a worker has action %d, expected %d", action, expected)
+			}
+		}
+	})
 }

@@ -51,7 +51,7 @@ func (s *server) proveLarge(r *request) error {
 	r.response.releaseBody()
 	r.task.Release()
 	deadline := time.Now().Add(maxQueueTimeout)
-	r.task.class, r.task.flowKey, r.task.isContinuation = s.largeReadClass, getLargeReadFlowKey(r.client.Address, len(r.body), r.read.cost), false
+	r.task.class, r.task.flowKey, r.task.isContinuation = s.largeReadClass, getLargeReadFlowKey(r.client.Address, r.read.cost), false
 	if err := r.task.Acquire(); err != nil {
 		return err
 	}

@@ -248,7 +248,7 @@ func TestEachOfManyBusyClientsGetsABuildWithinASecond(t *testing.T) {
 		const clientCount, buildTime = 200, time.Millisecond
 		queue, unserved, start := &s.server.loop.queue, map[flowKey]bool{}, time.Now()
 		for _, address := range slices.Repeat(listAddresses(clientCount), 2) {
-			queued := &task{class: s.server.largeReadClass, flowKey: getLargeReadFlowKey(address, 0, 3000), enqueueTime: start, outcome: make(chan error, 1)}
+			queued := &task{class: s.server.largeReadClass, flowKey: getLargeReadFlowKey(address, 3000), enqueueTime: start, outcome: make(chan error, 1)}
 			unserved[queued.flowKey] = true
 			queue.push(queued)
 		}

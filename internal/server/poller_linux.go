@@ -34,6 +34,8 @@ type eventBuffer struct {
 	count  int
 }
 
+var eventBuffers = sync.Pool{New: func() any { return new(eventBuffer) }}
+
 func newPoller() (*poller, error) {
 	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err == nil {
@@ -45,7 +47,7 @@ func newPoller() (*poller, error) {
 	p := &poller{descriptor: descriptor, file: os.NewFile(uintptr(descriptor), "poller"), sockets: map[int32]*socket{}}
 	p.pollForSleeper = p.sleeperEvents.poll
 	p.raw, _ = p.file.SyscallConn() // Only a nil file has an error.
-	p.idleYielders = make(chan syscall.RawConn, countProcessors())
+	p.idleYielders = make(chan syscall.RawConn, maxWorkersPerProcessor*countProcessors())
 	for range cap(p.idleYielders) {
 		yieldDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 		if err != nil {
@@ -103,11 +105,12 @@ func (p *poller) appendReady(ready []*connection, mayBlock bool) (_ []*connectio
 		}
 		return p.notifySockets(ready, &p.sleeperEvents), true
 	}
-	var buffer eventBuffer
+	buffer := eventBuffers.Get().(*eventBuffer)
+	defer eventBuffers.Put(buffer)
 	if p.raw.Control(func(descriptor uintptr) { buffer.poll(descriptor) }) != nil {
 		return ready, false
 	}
-	return p.notifySockets(ready, &buffer), true
+	return p.notifySockets(ready, buffer), true
 }
 
 func (p *poller) notifySockets(ready []*connection, buffer *eventBuffer) []*connection {

@@ -22,6 +22,9 @@ const (
 	// most. A page of 100 liked posts has a cost of 1,101.
 	smallCost          = 2048
 	smallResponseBytes = 512 << 10
+	// An attempt may read loadFactor times as much from the disk as it may keep outside the cache, because a lookup keeps only a
+	// path of its leaf. A feed that a cold cache made a large read would repeat its reads, and wait for that class.
+	loadFactor = 8
 )
 
 // errLargeRead means that a read exceeds the limits of its attempt.
@@ -80,7 +83,15 @@ func (e *exchange) release() { e.pool.Put(e) }
 
 // proveRead sets the body of the response.
 func (s *server) proveRead(r *request, root *replica.Root) error {
-	if err := s.proveSmall(r, root); !errors.Is(err, errLargeRead) {
+	err := s.proveSmall(r, root)
+	// A commit that lacks memory ends the proofs of the roots before it, however short they are. The next commit is a block away.
+	if errors.Is(err, store.ErrExpired) {
+		if later := s.replica.FindRoot(&r.read.Root); later != nil && later != root {
+			r.response.releaseBody()
+			err = s.proveSmall(r, later)
+		}
+	}
+	if !errors.Is(err, errLargeRead) {
 		return err
 	}
 	return s.proveLarge(r)
@@ -117,10 +128,10 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	e.prover.Reset(root.Snapshot)
 	defer e.prover.Reset(nil)
 	// The leaves of a small proof also hold entries that it does not reveal.
-	e.prover.MaxProofBytes, e.prover.MaxLoadBytes, e.prover.BeforeWait = maxBytes, maxBytes+smallResponseBytes, r.connection.beforeWait
-	// Disk reads move a request to a larger reservation. The largest one bounds only its memory, so that no valid query is too large for a cold cache.
-	if e.prover.MaxUncachedBytes = 0; e.hasLargestReservation {
-		e.prover.MaxLoadBytes, e.prover.MaxUncachedBytes = 0, e.prover.MaxLoadBytes
+	e.prover.MaxProofBytes, e.prover.MaxUncachedBytes, e.prover.BeforeWait = maxBytes, maxBytes+smallResponseBytes, r.connection.beforeWait
+	// The largest reservation bounds only the memory, so that no valid query is too large for a cold cache.
+	if e.prover.MaxLoadBytes = loadFactor * e.prover.MaxUncachedBytes; e.hasLargestReservation {
+		e.prover.MaxLoadBytes = 0
 	}
 	e.tierReader.MaxUncachedBytes = e.prover.MaxUncachedBytes
 	proven := &r.read
@@ -144,7 +155,7 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	if err == nil {
 		destination = e.encoder.Encode(destination, proofStart)
 	}
-	if errors.Is(err, store.ErrProofTooLarge) || len(destination) > maxBytes {
+	if errors.Is(err, store.ErrProofTooLarge) || errors.Is(err, store.ErrUncached) && !e.hasLargestReservation || len(destination) > maxBytes {
 		return nil, errLargeRead
 	}
 	return destination, err

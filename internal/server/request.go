@@ -35,10 +35,12 @@ type request struct {
 	reader     *bufio.Reader
 	// arrival is the time of the first byte.
 	arrival time.Time
-	task    task
-	header  fasthttp.RequestHeader
-	uri     fasthttp.URI
-	client  replica.Client
+	// queueTime is how long its body has waited for admission and memory, which does not count against readTimeout.
+	queueTime time.Duration
+	task      task
+	header    fasthttp.RequestHeader
+	uri       fasthttp.URI
+	client    replica.Client
 	// route is nil unless the request is a POST to the binary API.
 	route *route
 	// body may alias the reader's buffer if bodyReservation is nil.
@@ -71,6 +73,7 @@ func (r *request) reset() {
 	r.releaseBody()
 	r.response.reset()
 	r.hasUnreadInput, r.route, r.read = false, nil, read{}
+	r.queueTime = 0
 }
 
 func (r *request) releaseBody() {
@@ -140,7 +143,30 @@ func (r *request) getMaxBodyBytes() int {
 	return api.MaxRequestBytes
 }
 
-// readBody reserves a large body in transfers as it arrives, and receives it under admission. An error is an *api.Refusal.
+// declaresUpload reports whether the length of the body is known, valid and above smallBodyBytes.
+func (r *request) declaresUpload() bool {
+	length := r.header.ContentLength()
+	return length > smallBodyBytes && length <= api.MaxRequestBytes
+}
+
+func (r *request) addQueueTime(duration time.Duration) {
+	r.queueTime += duration
+	r.connection.extendReadDeadline(r.arrival.Add(readTimeout + r.queueTime))
+}
+
+// discardBody skips the rest of a declared upload. Unread input would end an HTTP/1.1 connection, and its client's next
+// handshake costs more than that. It leaves a body that the client has not been asked for yet.
+func (r *request) discardBody() {
+	if r.connection.http2Stream != nil || r.body == nil && r.expectsContinue() {
+		return
+	}
+	r.connection.extendReadDeadline(time.Now().Add(readTimeout))
+	_, err := r.reader.Discard(r.header.ContentLength() - len(r.body))
+	r.hasUnreadInput = err != nil
+}
+
+// readBody reserves a large body in transfers as it arrives, and receives it under admission, which a declared upload may
+// still hold afterwards. An error is an *api.Refusal.
 func (r *request) readBody(transfers *budget, admission replica.Admission) (err error) {
 	length := r.header.ContentLength()
 	if length > api.MaxRequestBytes {
@@ -156,7 +182,8 @@ func (r *request) readBody(transfers *budget, admission replica.Admission) (err 
 		if isChunked {
 			source = httputil.NewChunkedReader(r.reader)
 		}
-		if err = r.readUpload(transfers, admission, source, api.MaxRequestBytes+1, false); err == nil {
+		err = r.readUpload(transfers, admission, source, api.MaxRequestBytes+1, false)
+		if admission.Release(); err == nil {
 			return api.Refusef(api.TooLarge, "the body has more than %d bytes", api.MaxRequestBytes)
 		} else if errors.Is(err, io.EOF) {
 			err = nil
@@ -168,11 +195,8 @@ func (r *request) readBody(transfers *budget, admission replica.Admission) (err 
 			r.bodyReservation.shrink(cap(r.body), transferUsage)
 		}
 	case length > smallBodyBytes:
-		if err = r.readUpload(transfers, admission, r.reader, length, true); errors.Is(err, errQueueTimeout) && r.connection.http2Stream == nil {
-			// Unread input would end the connection, and its client's next handshake costs more than the rest of the body.
-			r.connection.extendReadDeadline(time.Now().Add(readTimeout))
-			_, discardErr := r.reader.Discard(length - len(r.body))
-			r.hasUnreadInput = discardErr != nil
+		if err = r.readUpload(transfers, admission, r.reader, length, true); errors.Is(err, errQueueTimeout) {
+			r.discardBody()
 		}
 	case length > 0:
 		r.body, err = r.reader.Peek(length)
@@ -195,20 +219,15 @@ func (r *request) readUpload(transfers *budget, admission replica.Admission, sou
 	c := r.connection
 	c.leaveLoop()
 	c.uploadTask = admission
-	defer func() {
-		admission.Release()
-		c.uploadTask = nil
-	}()
+	defer func() { c.uploadTask = nil }()
 	body := &upload{arrival: r.arrival, maxBytes: maxBytes, isLengthKnown: isLengthKnown, evict: c.abort}
-	var queueTime time.Duration
 	for r.body = make([]byte, 0, smallBodyBytes); len(r.body) < maxBytes; {
 		if len(r.body) >= smallBodyBytes {
 			start := time.Now()
-			if err := r.admitChunk(transfers, admission, start.Add(maxQueueTimeout-queueTime), body); err != nil {
+			if err := r.admitChunk(transfers, admission, start.Add(maxQueueTimeout-r.queueTime), body); err != nil {
 				return err
 			}
-			queueTime += time.Since(start)
-			c.extendReadDeadline(r.arrival.Add(readTimeout + queueTime))
+			r.addQueueTime(time.Since(start))
 		}
 		chunkEnd := min(cap(r.body), (len(r.body)/transferChunkBytes+1)*transferChunkBytes)
 		count, err := source.Read(r.body[len(r.body):chunkEnd])

@@ -129,8 +129,8 @@ func (a *stubAdmission) Release() { a.releaseCount++ }
 func TestUploadKeepsItsAdmissionUntilItWaits(t *testing.T) {
 	c, _ := openTestConnection(t, startTestPoller(t))
 	admission, r := &stubAdmission{}, newUploadRequest(t, c, "Content-Length: 900000", bytes.NewReader(make([]byte, 900_000)))
-	if err := r.readBody(newBudget(4*api.MaxRequestBytes), admission); err != nil || admission.releaseCount != 1 {
-		t.Errorf("an upload without a wait has error %v after %d releases, expected no error and 1", err, admission.releaseCount)
+	if err := r.readBody(newBudget(4*api.MaxRequestBytes), admission); err != nil || admission.releaseCount != 0 {
+		t.Errorf("an upload without a wait has error %v after %d releases, expected no error and none", err, admission.releaseCount)
 	}
 }
 

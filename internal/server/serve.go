@@ -84,28 +84,37 @@ func (s *server) dispatchRequest(r *request, err error) {
 		if r.header.IsPost() {
 			r.route = s.routes[string(r.uri.Path())]
 		}
-		r.task = task{
-			loop: s.loop, class: s.getTaskClass(r), flowKey: getFlowKey(r.client.Address, r.getMaxBodyBytes()), connection: c, outcome: r.task.outcome,
+		r.task = task{loop: s.loop, connection: c, outcome: r.task.outcome}
+		s.classifyTask(r, r.getMaxBodyBytes())
+		if !r.declaresUpload() {
+			err = s.receiveBody(r)
 		}
-		err = r.readBody(s.transfers, &r.task)
-	}
-	if err == nil && r.route != nil {
-		err = s.checkDeclinable(r)
 	}
 	if err != nil {
 		s.finishRequest(r, err)
 		return
 	}
 	if r.header.ContentLength() == unknownLength {
-		r.task.flowKey = getFlowKey(r.client.Address, len(r.body))
+		s.classifyTask(r, len(r.body))
 	}
 	r.task.request, r.task.enqueueTime, c.worker = r, time.Now(), nil
 	s.loop.enqueue(&r.task)
 }
 
+// receiveBody returns an *api.Refusal.
+func (s *server) receiveBody(r *request) error {
+	if err := r.readBody(s.transfers, &r.task); err != nil || r.route == nil {
+		return err
+	}
+	return s.checkDeclinable(r)
+}
+
 // answerRequest implements loopHandler.
 func (s *server) answerRequest(r *request, hasTimedOut bool) {
 	switch {
+	case r.declaresUpload():
+		r.connection.worker = nil
+		go s.answerUpload(r, hasTimedOut)
 	case hasTimedOut:
 		s.finishRequest(r, errQueueTimeout)
 	case r.route != nil && r.route.isRead:
@@ -117,8 +126,33 @@ func (s *server) answerRequest(r *request, hasTimedOut bool) {
 	}
 }
 
+// answerUpload is answerRequest for a request that was queued before its body, so that it had no goroutine and no memory for that.
+func (s *server) answerUpload(r *request, hasTimedOut bool) {
+	if hasTimedOut {
+		r.discardBody()
+		s.finishRequest(r, errQueueTimeout)
+		return
+	}
+	r.task.start()
+	r.addQueueTime(time.Since(r.task.enqueueTime))
+	err := s.receiveBody(r)
+	if err == nil {
+		err = r.task.Acquire()
+	}
+	if err != nil {
+		s.finishRequest(r, err)
+	} else {
+		s.runHandler(r)
+	}
+}
+
 func (s *server) handleRequest(r *request) {
 	r.task.start()
+	s.runHandler(r)
+}
+
+// runHandler requires that the task of r is active.
+func (s *server) runHandler(r *request) {
 	if r.route == nil {
 		s.handleOther(r)
 		s.finishRequest(r, nil)

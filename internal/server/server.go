@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
-	"math"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -51,7 +50,7 @@ type server struct {
 	sharedProofs   sharedProofCache
 	credentials    signedrequest.Verifier
 	trustedProxies clientaddress.TrustedProxies
-	// Each route has its own taskClass. otherClass is for the requests that have no route and are not for the status.
+	// Each route has its own classes. otherClass is for the requests that have no route and are not for the status.
 	handshakeClass, largeReadClass, statusClass, otherClass *taskClass
 	buildSteps                                              []buildStep
 	// transfers covers large request bodies and large responses, and unsentResponses the part of each
@@ -68,9 +67,10 @@ type server struct {
 type route struct {
 	handle func(*request) error
 	// isRead means that handle may run on the event loop.
-	isRead  bool
-	class   *taskClass
-	metrics *routeMetrics
+	isRead bool
+	// uploadClass has the requests with a body above smallBodyBytes, so a flood of those leaves the others half of the route's time.
+	class, uploadClass *taskClass
+	metrics            *routeMetrics
 }
 
 func newServer(served *replica.Replica, settings config.Settings, logger *slog.Logger, metrics *metrics, polled *poller) *server {
@@ -89,13 +89,13 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 		api.QueryPath: s.handleQuery, api.WritePath: s.handleWrite, api.SubmitPath: s.handleSubmit, api.ResultsPath: s.handleResults, api.NoncePath: s.handleNonce, api.EpochsPath: s.handleEpochs,
 		api.EndpointsPath: s.handleEndpoints, api.ChangesPath: s.handleChanges, api.WaitPath: s.handleWait, api.PositionsPath: s.handlePositions, api.HeadersPath: s.handleHeaders,
 	} {
-		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath, api.HeadersPath}, path), queue.addClass(), metrics.newRouteMetrics(path)}
+		s.routes[path] = &route{handle, slices.Contains([]string{api.QueryPath, api.ResultsPath, api.ChangesPath, api.WaitPath, api.PositionsPath, api.HeadersPath}, path), queue.addClass(), queue.addClass(), metrics.newRouteMetrics(path)}
 	}
-	// A write overload fills the run queues by itself, and must leave the queries their share. The workers' batches bound those.
-	s.routes[api.QueryPath].class.maxRunnableCount = math.MaxInt
+	s.routes[api.QueryPath].class = s.loop.queryClass
 	// The writes of an outage all arrive again within a second, and their calls have little time left for a retry.
 	for _, path := range []string{api.WritePath, api.SubmitPath, api.ResultsPath} {
 		s.routes[path].class.minTimeout = api.WriteWaitSeconds * time.Second
+		s.routes[path].uploadClass.minTimeout = api.WriteWaitSeconds * time.Second
 	}
 	s.limit = newConnectionLimit(s.connections, settings.MaxConnections, s.loop.getQueueLength)
 	s.sharedProofs = newSharedProofCache(settings.GetSharedProofBytes(), metrics.sharedProofs)
@@ -109,13 +109,23 @@ func newServer(served *replica.Replica, settings config.Settings, logger *slog.L
 	return s
 }
 
-// hasExecutionPriority implements loopHandler.
-func (s *server) hasExecutionPriority(now time.Time) bool { return s.replica.HasExecutionPriority(now) }
+// getExecutionPhase implements loopHandler.
+func (s *server) getExecutionPhase(now time.Time) replica.ExecutionPhase {
+	return s.replica.GetExecutionPhase(now)
+}
 
 // getExcessLag implements loopHandler.
 func (s *server) getExcessLag() time.Duration { return s.replica.GetExcessLag() }
 
-func (s *server) getTaskClass(r *request) *taskClass {
+// classifyTask requires that the task of r is neither queued nor active.
+func (s *server) classifyTask(r *request, bodyBytes int) {
+	r.task.class, r.task.flowKey = s.getTaskClass(r, bodyBytes), getFlowKey(r.client.Address, bodyBytes)
+}
+
+func (s *server) getTaskClass(r *request, bodyBytes int) *taskClass {
+	if r.route != nil && bodyBytes > smallBodyBytes {
+		return r.route.uploadClass
+	}
 	if r.route != nil {
 		return r.route.class
 	}
