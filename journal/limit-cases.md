@@ -1,17 +1,17 @@
 # The cases at the limits, and which are met
 
-Each case was to be shown on real processes, with data larger than memory and with compared answers. **None of these runs compared answers**, and most had their files in memory. The linked entries have the methods.
+Each case was to be shown on real processes, with data larger than memory and with compared answers. **Only the rows that say so compared answers**, and most of the others had their files in memory. The linked entries have the methods.
 
 | Case | Required | Result |
 |---|---|---|
 | [Three times the capacity of one kind of request](admission.md#floods-at-three-times-the-capacity) | No 3 s without a height, and no election | Met in every run |
 | | 80% of the capacity within 1 s, and 99.9% of the others' calls | Met for handshakes and nonces. **Missed** for status requests, large queries, large lookups and unknown keys, and for a client with HTTP/1.1 beside feeds |
-| [Three times the write capacity, at each block interval](outage-backlog.md#three-times-the-capacity) | 90% executed | Met with an injected cost. **87 to 94%** with the processors as the limit, before the gate's last change |
+| [Three times the write capacity, at each block interval](outage-backlog.md#on-disk-with-compared-answers) | 90% executed | Met on disk with compared answers, and the processors as the limit: 95 to 108% at five intervals, with an error of about 7% |
 | [Reads and writes both overloaded](admission.md) | A third each | Met from disk on 8 cores. **Missed** from memory, where reads keep a quarter |
 | [A disk of 125 MB/s and 3,000 operations/s](cleaner-back-pressure.md) | No 3 s without a height, and no failed call | Met, in one run for each of two sizes of documents |
 | [31 of 60 voters under a read overload](pace.md) | Half of their write rate | Met for writes at half of the capacity. **37 to 45%** with writes overloaded too |
-| [A crash at 95% of the capacity](outage-backlog.md#the-rule) | Failures end within 10 s | **6 of 8 runs**; the others took up to 11.3 s. The rule has changed since |
-| A crash at half | No failed call | Met in 8 runs. The model fails it with cheaper writes and a cold cache |
+| [A crash at 95% of the capacity](outage-backlog.md#on-disk-with-compared-answers) | Failures end within 10 s | **7 of 8 runs** on disk with compared answers, at 80 to 96%. In the other, 63 more calls failed from 14 to 15.6 s |
+| A crash at half | No failed call | Met in 4 runs on disk with compared answers. The model fails 2 of 30 seeds with cheaper writes, a cold cache and an outage of 7 s |
 | An hour of mixed overload with faults | The documented bounds | **Not shown**; see below |
 
 Four voters of 664d71fe ran for 50 minutes in 512 MiB each, with 4 million documents, exports, and a kill, a pause or an emptied state every 110 s. They peaked at 441 MiB, 1,179 open files and 1,615 MiB of state, and all served at the end.

@@ -111,3 +111,45 @@ Idle runs of four voters on three vCPUs each, with `social.json` at scale 0.01. 
 | `overloaded` attempts when the leader pauses for 3 s at 10,000 writes/s | 546; 0 | 0; 0 |
 
 No call failed. A follower with 340 writes/s sends 90 KB a second, so it stays within the least window unless the leader is silent for 2 s. That is computed, not run.
+
+## On disk, with compared answers
+
+These runs have `large-app.json` at scale 0.002: 800 MB on disk, in 256 MiB. One voter had one vCPU, and four shared two. The guest had a load of 100 to 300, and a cluster's capacity varied by about 15% from run to run.
+So the runs of a comparison ran at once. No compared answer was wrong, of 100 to 300 a run, and no write was lost. Two pairs at 350 ms and the capacity runs beside the crashes compared none.
+
+**Three times the capacity.** My first runs gave 68 to 88%, although a profile showed the same 4% for requests and their signatures at both loads. The cause was the workload: its viral post gets 833 cheap likes a second at any
+rate. They were half of the writes that measured the capacity, and a fifth of the overload's. The 87 to 94% above probably have that error too, in a smaller degree. Without the viral post, four voters executed these writes/s, with their cores swapped between pairs:
+
+| Interval | Offered 3,700 | Offered 1,400 | Share |
+|---|--:|--:|--:|
+| 20 ms | 1,128; 1,063 | 1,297; 1,005 | 95% |
+| 100 ms | 1,080; 973 | 1,175; 909 | 99% |
+| 200 ms | 1,165; 1,377 | 1,095; 1,359 | 104% |
+| 350 ms | 1,162; 1,185; 1,254; 1,219 | 1,376; 1,270; 1,278; 1,150 | 95% |
+| 500 ms | 1,562; 1,297 | 1,286; 1,367 | 108% |
+
+Single pairs give 84 to 121%, so a share has an error of about 7%. Both clusters kept their cores over 93% busy. The gate is unchanged.
+
+**A crash.** All voters were killed for 5 s, with [the check's final rule](bugs/drain-check-refused-a-steady-backlog.md). The outages took 6.8 to 10 s. A cell has the failed calls, and the time of the last after `/ready`:
+
+| | Writes/s; capacity | Runs |
+|---|--:|---|
+| One voter | 2,400; 2,520 | 22,373; 7.6 s. 23,860; 9.3 s |
+| Four | 1,030 to 1,080; 1,070 to 1,335 | 1,737; 3.8 s. 5,576; 7.6 s. 0. 0. 11,726; 7.9 s. 8,013; **15.6 s** |
+| One voter | 1,270; 2,520 | 0. 0 |
+| Four | 550 to 570 | 0. 0 |
+
+In the slow run, the failures ended at about 8 s, and 63 more calls were refused from 14 s on, when the receipts were below the offered rate. The three runs with the fewest failures kept their backlog, and a latency of about 6.5 s, to their end.
+The two without a failure had only about 80% of the capacity of that minute.
+
+## The latency of an overload with many replicas: open
+
+31 voters in a write overload had a write p99 of 5 to 10 s. With a `write_cost` of 5 ms and twice their capacity, I got 4.5 s, and 1.4 s with `--max-attempts 1`. So the time is that of the retries.
+
+An overloaded client sends few, large requests, and each gate admits one as a probe every 500 ms. At 31 replicas the probes exceed the capacity: 5.7 writes were forwarded for each executed one. So most of a call's 8 attempts wait for the leader's refusal.
+
+| Option | Result |
+|---|---|
+| A gate doubles the time between probes that get no result, up to 4 s | 2.8 forwarded writes, and a p99 of 3.4 s, in one run. It adds a rule, and keeps gates closed after a fault, so I left it |
+| The SDK retries a shed write only while its call is young | Not built. Refusals are unsigned, so one slow liar could then fail calls |
+| The leader refuses on arrival what exceeds one block | Not built. It would replace the wait of 200 ms, and is the most promising |
