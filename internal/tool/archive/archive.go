@@ -1,10 +1,10 @@
 // Package archive keeps incremental snapshots and the blocks of a cluster in an object store, and restores any of their states.
 //
 //	snapshots/SEQUENCE     the index of a snapshot: its certificate, its manifest, and the layers of each subtree
-//	layers/SEQUENCE-SHA256 a chunk of package transfer for one subtree, which may refer to the entries of the layer before it
+//	layers/SEQUENCE/SHA256 a chunk of package transfer for one subtree, which may refer to the entries of the layer before it
 //	blocks/FIRST-LAST      consecutive blocks; the name ends with "-certified" if the last has its certificate
 //
-// Each object is one Zstandard frame with a checksum. No operation takes a lock, so none is left behind by a crash. These rules
+// An earlier release named a layer layers/SEQUENCE-SHA256. Each object is one Zstandard frame with a checksum. No operation takes a lock, so none is left behind by a crash. These rules
 // make concurrent and interrupted ones safe:
 //
 //  1. Snapshot N+1 refers only to layers of snapshot N and to its own, which have its sequence number.
@@ -31,7 +31,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/archive/objectstore"
 )
 
-// maxObjectBytes bounds the memory that a damaged frame header can claim. An index has about 100 MB for each TB of state.
+// maxObjectBytes bounds the memory that a damaged frame header can claim. An index has 140 MB for each TB of state, and up to 2.3 GB with the longest chains.
 const maxObjectBytes = 4 << 30
 
 // maxWorkerCount bounds the subtrees in memory.

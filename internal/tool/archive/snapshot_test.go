@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -264,4 +266,26 @@ func TestSnapshotStaysIfItsSuccessorFinishesFirst(t *testing.T) {
 		t.Fatalf("the snapshots are %v after the error %v, expected 2 and no error", names, err)
 	}
 	f.requireRestore(archive.Target{Height: first.Header.Height}, firstTexts)
+}
+
+// ext4 indexes about 5 million such names in a directory, and 2 billion documents give each snapshot 190,000.
+func TestEachSnapshotHasADirectoryOfLayersUntilThoseArePruned(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	requireDirectories := func(expected ...string) {
+		t.Helper()
+		entries, err := os.ReadDir(filepath.Join(f.location, "layers"))
+		if err != nil || !slices.EqualFunc(entries, expected, func(entry os.DirEntry, name string) bool { return entry.IsDir() && entry.Name() == name }) {
+			t.Fatalf("layers/ has %v, with the error %v, expected the directories %v", entries, err, expected)
+		}
+	}
+	for range 2 {
+		f.skipBlocks()
+		f.addSnapshot(archive.SnapshotOptions{IsFull: true, Retention: time.Microsecond})
+	}
+	requireDirectories("00000000000000000001", "00000000000000000002")
+	_, err := f.archive.Prune(t.Context())
+	requireNoError(t, err)
+	requireDirectories("00000000000000000002")
+	f.requireIntact()
 }

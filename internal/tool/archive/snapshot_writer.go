@@ -259,7 +259,8 @@ func (w *snapshotWriter) appendLayer(ctx context.Context, subtree *treeSubtree, 
 		return nil, nil
 	}
 	compressed := compressObject(chunk)
-	added := layer{fmt.Sprintf("%s%s-%x", layerPrefix, formatNumber(w.current.sequence), sha256.Sum256(compressed)), int64(len(compressed)), uint64(len(chunk))}
+	// One directory for all snapshots would exceed the 5 million names that ext4 can index.
+	added := layer{fmt.Sprintf("%s%s/%x", layerPrefix, formatNumber(w.current.sequence), sha256.Sum256(compressed)), int64(len(compressed)), uint64(len(chunk))}
 	if err := w.archive.objects.Put(ctx, added.Name, compressed); err != nil {
 		return nil, fmt.Errorf("write object %s: %w", added.Name, err)
 	}

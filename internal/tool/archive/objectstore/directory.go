@@ -78,7 +78,8 @@ func (d directory) List(ctx context.Context, prefix string) (map[string]int64, e
 	return sizes, err
 }
 
-// Delete syncs the removal, because callers rely on the order of their deletions.
+// Delete syncs the removal, because callers rely on the order of their deletions. It also removes a directory below the top
+// level that it has emptied, which may fail a concurrent write to that.
 func (d directory) Delete(ctx context.Context, name string) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -89,5 +90,12 @@ func (d directory) Delete(ctx context.Context, name string) error {
 	} else if err != nil {
 		return err
 	}
-	return configfile.SyncDirectory(filepath.Dir(path))
+	// A concurrent Delete may have removed the directory.
+	if err := configfile.SyncDirectory(filepath.Dir(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if strings.Count(name, "/") > 1 {
+		_ = os.Remove(filepath.Dir(path)) // It fails while other objects remain.
+	}
+	return nil
 }
