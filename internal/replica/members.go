@@ -226,6 +226,7 @@ func (p *pipeline) advanceMembership(ctx context.Context) error {
 // If the certificates are of a later epoch than the certifier knows, the rosterFollower erases the keys.
 func (p *pipeline) finishRemoval(ctx context.Context) error {
 	r := p.replica
+	p.publisher.disable(errRemoved.Error()) // It executes no later block, so its clients must turn to another replica now.
 	// A replaced voter is in the Raft configuration until the joint configuration ends.
 	for p.node.GetStatus().Phase != consensus.PhaseRemoved {
 		if !sleep(ctx, consensus.TickInterval) {

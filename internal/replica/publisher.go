@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -54,6 +55,15 @@ func (p *publisher) enable(committedHeight uint64) {
 		p.isEnabled, p.minHeight = true, committedHeight
 		p.replica.setCondition(api.CatchingUp, "")
 	}
+}
+
+// disable ends the serving for good, so that no request waits for a root that will not come.
+func (p *publisher) disable(reason string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isEnabled, p.minHeight = true, math.MaxUint64
+	p.replica.setCondition(api.Draining, reason)
+	p.replica.window.clear()
 }
 
 // addExecuted keeps root until its certificate arrives.

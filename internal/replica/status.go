@@ -91,6 +91,11 @@ func (r *Replica) GetStatus() api.Status {
 		if latest := p.latest.Load(); latest != nil {
 			status.ExecutedHeight = latest.Header.Height
 		}
+		// A removed replica has no window, and still shows where it has ended.
+		if root := p.publisher.getCertified(); root != nil && current.state == api.Draining {
+			addWindowStatus(&status, &windowState{roots: []*Root{root}})
+			status.RootAgeSeconds = status.Time.Sub(root.Header.Time()).Seconds()
+		}
 	}
 	if roots := r.window.current.Load(); roots.getNewest() != nil {
 		addWindowStatus(&status, roots)

@@ -9,7 +9,7 @@
 **Fix.** It waits only for `members.json`, which has that certificate too. A replay takes it from there, as it already did for an epoch that the replica had missed. The checkpoint runs beside execution.
 
 In nine replacements, the longest time without a new height was then 1.7 to 2.0 s. Receipts took 2.5 to 3.5 s, against 1.3 s without a change, so **two of the nine still missed the 3 s**.
-By the code, what remains are the log's write of the new configuration's commit, the record of the signature, and the two syncs of `members.json`. The last could overlap the next block's record; that was not tried.
+[A later trace](removed-voter-held-requests.md) has one more cause, and the syncs that remain.
 
 **Cost.** After a crash, a replica may replay across the end of an epoch. `faultcheck run --kinds 'member-replace*,member-remove*,damage*,takedown*' --seed 3` passed.
 

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"os/exec"
 	"testing"
@@ -66,5 +67,23 @@ func TestKnownIssueVoterChangeWaitsForTheRosterFile(t *testing.T) {
 				t.Errorf("the write has error %v, expected ErrUnavailable or ErrStaleRoot while the known issue exists", err)
 			}
 		})
+	}
+}
+
+// The new voters certify nothing, so the removed one keeps running with its key.
+func TestRemovedVoterRefusesRequestsOnceItsEpochHasEnded(t *testing.T) {
+	t.Parallel()
+	created := clustertest.Init(t, cluster.InitOptions{Replicas: 2, NonVoting: 1})
+	for _, newVoter := range created.Replicas[1:] {
+		requireNoError(t, newVoter.SetFaults(config.Faults{TransitionDelay: time.Hour}))
+	}
+	clustertest.StartAll(t, created)
+	f := newFixture(t, created, proofjoin.Options{})
+	command := exec.CommandContext(t.Context(), clustertest.GetExecutable(t), f.getMemberArguments("replace", "0", "2")...)
+	requireNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the test may kill it.
+	f.waitForStatus(0, "is draining", func(status api.Status) bool { return status.State == api.Draining && status.Epoch == 1 })
+	if result := sendRequest(t, http.MethodGet, f.getEndpoint(0)+api.ReadyPath+"?"+api.AllowStaleParameter, nil); result.statusCode != http.StatusServiceUnavailable {
+		t.Errorf("the readiness of the removed voter is %+v, expected no root to serve", result)
 	}
 }
