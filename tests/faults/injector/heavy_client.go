@@ -52,8 +52,8 @@ type writer struct {
 	key *proofjoin.Key
 }
 
-func newHeavyClient(ctx context.Context, cluster *manifest.Manifest, adminKey *proofjoin.Key, recorder *history.Recorder) (*heavyClient, error) {
-	bundled, err := catalog.ParsePublic([]byte(testbedSchemaJSON))
+func newHeavyClient(ctx context.Context, cluster *manifest.Manifest, adminKey *proofjoin.Key, recorder *history.Recorder, seed uint32) (*heavyClient, error) {
+	bundled, err := catalog.ParsePublic([]byte(getSchemaJSON(seed)))
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +71,7 @@ func newHeavyClient(ctx context.Context, cluster *manifest.Manifest, adminKey *p
 
 func (r *round) getHeavyClient() (_ *heavyClient, err error) {
 	if r.heavyClient == nil {
-		if r.heavyClient, err = newHeavyClient(r.ctx, r.manifest, r.adminKey, r.recorder); err == nil {
+		if r.heavyClient, err = newHeavyClient(r.ctx, r.manifest, r.adminKey, r.recorder, r.Seed); err == nil {
 			r.heavyClient.schemaChangeTimeout = r.SchemaChangeTimeout
 		}
 	}

@@ -15,13 +15,19 @@ import (
 	"github.com/proofjoin/proofjoin/social/socialschema"
 )
 
-// pinLimit is the number of referrers of one target that carry a copy of it.
+// pinLimit is the most referrers of one target that carry a copy of it, in any schema of getSchemaJSON.
 const pinLimit = 16
 
-// testbedSchemaJSON is the bundled schema with pinLimit on each path and with pins in the primary index, so that a write rewrites more.
-var testbedSchemaJSON = strings.Replace(
-	regexp.MustCompile(`"pin_limit": \d+`).ReplaceAllLiteralString(socialschema.JSON, fmt.Sprint(`"pin_limit": `, pinLimit)),
-	`"indexes": ["by_topic"`, `"indexes": ["primary", "by_topic"`, 1)
+// getSchemaJSON returns the bundled schema for an even seed. For an odd one it has pinLimit on each path and pins in the primary
+// index, so that a write rewrites more.
+func getSchemaJSON(seed uint32) string {
+	if seed%2 == 0 {
+		return socialschema.JSON
+	}
+	return strings.Replace(
+		regexp.MustCompile(`"pin_limit": \d+`).ReplaceAllLiteralString(socialschema.JSON, fmt.Sprint(`"pin_limit": `, pinLimit)),
+		`"indexes": ["by_topic"`, `"indexes": ["primary", "by_topic"`, 1)
+}
 
 // largeNoteBytes gives a note with the most tags 17 MB of entries.
 const largeNoteBytes = 66_000
@@ -164,8 +170,9 @@ func (r *round) getHeavyClientWithNotes() (*heavyClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	end := strings.LastIndex(testbedSchemaJSON, "]")
-	extended, err := catalog.ParsePublic([]byte(testbedSchemaJSON[:end] + "," + notesCollection + testbedSchemaJSON[end:]))
+	schemaJSON := getSchemaJSON(r.Seed)
+	end := strings.LastIndex(schemaJSON, "]")
+	extended, err := catalog.ParsePublic([]byte(schemaJSON[:end] + "," + notesCollection + schemaJSON[end:]))
 	if err != nil || extended.Hash == heavy.schema.Hash {
 		return heavy, err
 	}

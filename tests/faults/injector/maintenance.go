@@ -41,7 +41,7 @@ func slowDownSteps(r *round, replica int) (func() error, error) {
 // StartMaintenance changes the schema and deletes accounts without a pause, in a cluster into which something else
 // injects faults. finish ends both, and must return before the traffic's Finish.
 func StartMaintenance(ctx context.Context, options traffic.Options) (finish func() error, err error) {
-	heavy, err := newHeavyClient(ctx, options.Manifest, options.AdminKey, options.Recorder)
+	heavy, err := newHeavyClient(ctx, options.Manifest, options.AdminKey, options.Recorder, options.Seed)
 	if err != nil {
 		return nil, err
 	}

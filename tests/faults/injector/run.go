@@ -39,7 +39,7 @@ type Options struct {
 	ReadRate, WriteRate, SingleReplicaRate float64
 	// WriteCost is added to the execution of each write, so that the write capacity is known and does not depend on the machine.
 	WriteCost time.Duration
-	// Seed fixes the workload, and the order, duration and parameters of the faults.
+	// Seed fixes the pin settings, the workload, and the order, duration and parameters of the faults.
 	Seed uint32
 	// Kinds names the faults; "a/b" is b during a. The run injects them in passes, each in a new order, up to FaultCount.
 	Kinds      []string

@@ -55,7 +55,7 @@ type testbed struct {
 func (b *testbed) start(ctx context.Context) (err error) {
 	directory := filepath.Join(b.Directory, "cluster")
 	// The public schema has no quotas, which would refuse a part of an overload.
-	if b.schema, err = catalog.ParsePublic([]byte(testbedSchemaJSON)); err != nil {
+	if b.schema, err = catalog.ParsePublic([]byte(getSchemaJSON(b.Seed))); err != nil {
 		return err
 	}
 	err = cluster.Init(ctx, cluster.InitOptions{Directory: directory, SchemaJSON: b.schema.JSON, Replicas: b.ReplicaCount, Settings: b.Settings, Genesis: b.Dataset.Genesis})
