@@ -30,10 +30,14 @@ The blocks that commits replace still get a 48th of a full cache, about 30 KB fo
 
 ## Measurements
 
-One voter on 3 vCPUs has 1.8 million documents in 320 MiB, and is offered 4,000 writes/s and 300 feeds/s. Three runs of each version alternate, on a machine with a load average near 100, so only a large change would show.
+One voter on 3 vCPUs has 1.8 million documents in 320 MiB, and is offered 300 feeds/s beside the writes. Three runs of each version alternate, on a machine with a load average above 100, so only a large change would show.
+"After" includes the changes for [a nearly full disk](disk-space.md).
 
-| | Before | After |
-|---|--:|--:|
-| CPU µs a write, feeds included | 385; 304; 343 | 303; 332; 315 |
-| Disk reads a write | 2.5; 2.7; 2.8 | 2.6; 2.7; 2.6 |
-| Resident, MiB | 289; 294; 291 | 294; 289; 288 |
+| Offered writes/s | | Before | After |
+|---|---|--:|--:|
+| 2,500 | CPU µs a write, feeds included | 376; 369; 335 | 360; 374; 363 |
+| | Disk reads a write | 2.5; 2.4; 2.4 | 2.4; 2.7; 2.4 |
+| 4,000, of which most runs refused a part | CPU µs a write, feeds included | 385; 304; 343 | 303; 332; 315 |
+| | Disk reads a write | 2.5; 2.7; 2.8 | 2.6; 2.7; 2.6 |
+
+At 2,500 writes/s, the 300 sampled answers of the new version equaled the reference model's. Its second run there refused 2,098 of 56,528 calls, and 22 timed out.
