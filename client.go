@@ -189,7 +189,7 @@ func newClient(cluster *manifest.Manifest, options Options) (*Client, error) {
 	}
 	if config.Transport == nil {
 		client.ownTransport = newTransport(&options)
-		config.Transport = client.ownTransport
+		config.Transport, config.OwnsTransport = client.ownTransport, true
 	}
 	if options.OnFailure != nil {
 		config.OnFailure = func(failure *failover.Failure) { options.OnFailure(failure.Endpoint, classifyFailure(failure)) }

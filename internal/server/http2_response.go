@@ -138,6 +138,13 @@ func (h *http2Stream) hasSentResponse() bool { return h.hasSentHeader && h.unsen
 
 func (h *http2Stream) getSendWindow() int64 { return h.parent.initialStreamWindow + h.sendWindowOffset }
 
+// A client sees nothing of a TLS record or a frame until that is complete, and hedges a response that it cannot see arrive. So the
+// header of a body above one packet has its own record, and a frame of maxDataBytes fills exactly one.
+const (
+	maxJoinedBodyBytes = 1400
+	maxDataBytes       = maxFrameBytes - 9
+)
+
 // trySend sends the header if that is unsent, and as much of body as is possible without a wait, up to transferChunkBytes.
 func (h *http2Stream) trySend(body []byte) (sentBytes int, err error) {
 	parent := h.parent
@@ -157,8 +164,12 @@ func (h *http2Stream) trySend(body []byte) (sentBytes int, err error) {
 		h.hasSentHeader = true
 		header := encoder.encodeHeader(&h.request.response, h.responseBytes)
 		encoder.frames = appendFrame(encoder.frames, http2.FrameHeaders, http2.FlagHeadersEndHeaders|h.getEndFlag(), h.id, header)
+		if h.responseBytes > maxJoinedBodyBytes {
+			parent.writeFrames(encoder.frames)
+			encoder.frames = encoder.frames[:0]
+		}
 	}
-	for payload := range slices.Chunk(body, maxFrameBytes) {
+	for payload := range slices.Chunk(body, maxDataBytes) {
 		h.unsentBytes -= len(payload)
 		encoder.frames = appendFrame(encoder.frames, http2.FrameData, h.getEndFlag(), h.id, payload)
 	}

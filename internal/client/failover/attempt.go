@@ -24,7 +24,7 @@ type attempt struct {
 
 	// The driver sets the remaining fields. It calls table.finishAttempt for a canceled request too.
 	cancelAfter func(time.Duration)
-	// progressTime is the instant of the response's last bytes so far, or 0 before the first and after the last.
+	// progressTime is the instant of the response's headers or its last bytes so far, or 0 before the headers and after the end.
 	progressTime, receivedBytes atomic.Int64
 }
 

@@ -47,6 +47,15 @@ func (e *exchange) abortAfter(delay time.Duration) {
 	})
 }
 
+// discardUnreceivedBytes closes the connection of a canceled request if the pool has ended, or if it was a download and the endpoint's
+// only request. The reset of an HTTP/2 stream does not recall what the replica has written, which would take the downlink from others.
+func (e *exchange) discardUnreceivedBytes() {
+	isUnused := e.pool.ctx.Err() != nil || e.isMultiplexed && e.target.openCount.Load() == 1
+	if socket := e.getSocket(); socket != nil && isUnused && e.pool.config.OwnsTransport {
+		_ = socket.Close() // An error means that it is closed already.
+	}
+}
+
 // discardUnsentBytes makes the close of the socket a reset. After an orderly close, the kernel would still send the rest
 // of the request, and so take the uplink from the next attempt.
 func (e *exchange) discardUnsentBytes() {

@@ -24,8 +24,9 @@ const (
 	// probeInterval is the least time between two probes of a class. A hedge that cannot start checks again after pollInterval.
 	probeInterval = 250 * time.Millisecond
 	pollInterval  = 50 * time.Millisecond
-	// stallTimeout is how long a response may pause and still count as advancing.
-	stallTimeout = 500 * time.Millisecond
+	// stallTimeout is how long a response may pause and still count as advancing. TLS delivers a record of 16 KiB only when it is
+	// complete, which takes that long at 5,500 bytes a second.
+	stallTimeout = 3 * time.Second
 
 	// LargeBytes is the size above which a body takes seconds on a slow link. Socket buffers and proxies hide the progress
 	// of an upload, so it is presumed to run at minUploadBytesPerSecond.

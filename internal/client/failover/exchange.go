@@ -24,6 +24,8 @@ var ErrUnknownPath = errors.New("HTTP status 404")
 type address struct {
 	name    string
 	baseURL *url.URL
+	// openCount is the number of requests to the endpoint that have not ended.
+	openCount atomic.Int32
 	// retireTime is when an attempt last found the endpoint's connection silent. Pool.mutex guards it.
 	retireTime instant
 	// isRetiring makes the next request the last on its connection. That replaces an HTTP/2 connection, which a busy
@@ -49,13 +51,16 @@ type exchange struct {
 	connection        atomic.Pointer[net.Conn]
 	hasEnded          atomic.Bool
 	hasWrittenHeaders atomic.Bool
-	isMultiplexed     bool
-	response          *Response
-	err               *Failure
+	// isMultiplexed means that a response has begun, over HTTP/2.
+	isMultiplexed bool
+	response      *Response
+	err           *Failure
 }
 
 func (e *exchange) run(ctx context.Context, path string, body []byte) {
 	defer e.hasEnded.Store(true)
+	e.target.openCount.Add(1)
+	defer e.target.openCount.Add(-1)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn:      func(info httptrace.GotConnInfo) { e.connection.Store(&info.Conn) },
 		WroteHeaders: e.recordWrittenHeaders,
@@ -80,7 +85,9 @@ func (e *exchange) run(ctx context.Context, path string, body []byte) {
 		requestURL.RawQuery += "&" + api.CompressParameter
 		request.Header["Accept-Encoding"] = []string{"gzip"}
 	}
-	e.response, e.err = e.roundTrip(request.WithContext(ctx))
+	if e.response, e.err = e.roundTrip(request.WithContext(ctx)); e.err != nil && ctx.Err() != nil {
+		e.discardUnreceivedBytes()
+	}
 }
 
 func (e *exchange) roundTrip(request *http.Request) (*Response, *Failure) {
@@ -89,6 +96,7 @@ func (e *exchange) roundTrip(request *http.Request) (*Response, *Failure) {
 		return nil, &Failure{Kind: Unreachable, Err: err}
 	}
 	defer reply.Body.Close()
+	e.progressTime.Store(int64(e.pool.readClock()))
 	defer e.progressTime.Store(0)
 	e.isMultiplexed = reply.ProtoMajor > 1
 	response := responsePool.Get().(*Response)

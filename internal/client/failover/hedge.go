@@ -4,7 +4,9 @@ import "slices"
 
 // hedge returns a hedge that starts now, or else the time at which it should be called again. The call has a pending attempt.
 func (c *call) hedge(now instant) (*attempt, instant) {
-	isDownloading := c.keepFurthestDownload(now)
+	// A response that outlasts its transfer deadline may still fill the link, so it gets only the hedges that the invariant needs.
+	isAdvancing := func(a *attempt) bool { return a.isPending && a.isAdvancing(now) }
+	isDownloading := c.keepFurthestDownload(now) || now < c.hedgeBase.transferDeadline && slices.ContainsFunc(c.attempts, isAdvancing)
 	paidTime, regularTime, freeTime := c.getHedgeTimes(now)
 	if now < paidTime && c.countPending() == 1 {
 		return nil, paidTime

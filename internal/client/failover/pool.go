@@ -36,6 +36,8 @@ type Config struct {
 	// MaxAttempts is the default of Request.MaxAttempts.
 	MaxAttempts int
 	Transport   http.RoundTripper
+	// OwnsTransport means that no other user of Transport has requests on its connections.
+	OwnsTransport bool
 	// AcceptsCompression asks the replicas to compress their responses.
 	AcceptsCompression bool
 	// OnFailure, unless nil, is called for each failed attempt.

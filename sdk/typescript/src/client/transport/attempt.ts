@@ -7,8 +7,8 @@ import { type FailureKind, ImpliedRefusalError, OutdatedError, PendingError, typ
 /** A body above this size takes seconds on a slow link. Nothing reports its progress, so it has a presumed rate. */
 export const LARGE_BYTES = 16_000;
 const MIN_UPLOAD_BYTES_PER_MS = 10;
-/** How long a response may pause and still count as advancing. */
-const STALL_TIMEOUT_MS = 500;
+/** How long a response may pause and still count as advancing. TLS delivers only whole records of 16 KiB, and some platforms only whole bodies. */
+const STALL_TIMEOUT_MS = 3000;
 
 /** One HTTP request. It holds its slot until it is verified, has failed or is canceled. */
 export class Attempt {
@@ -17,7 +17,6 @@ export class Attempt {
   transferDeadline = 0;
   /** The presumed duration of a large request's upload, or 0. */
   uploadMs = 0;
-  headerTime = -Infinity;
   progressTime = -Infinity;
   receivedBytes = 0;
   endTime = 0;
@@ -65,7 +64,7 @@ export class Attempt {
     this.table.openAttempts.add(this);
     try {
       const response = await fetch(url, init);
-      this.headerTime = performance.now();
+      this.progressTime = performance.now();
       const received = await readBody(response, (receivedBytes) => Object.assign(this, { receivedBytes, progressTime: performance.now() }));
       return response.status === 200 ? received : decodeRefusal(response.status, received);
     } catch (error) {

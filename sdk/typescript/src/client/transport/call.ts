@@ -299,7 +299,9 @@ export class Call<T> {
 
   private startHedge(oldest: Attempt, base: Attempt, now: number): number {
     const { table, request } = this;
-    const isDownloading = this.keepFurthestDownload(now);
+    // A response that outlasts its transfer deadline may still fill the link, so it gets only the hedges that the invariant needs.
+    const isDownloading =
+      this.keepFurthestDownload(now) || (now < base.transferDeadline && this.pending.some((attempt) => attempt.isAdvancing(now)));
     // The waits for an upload that the call has given up limit no hedge.
     const pendingCount = this.pending.filter(({ awaitedUpload }) => awaitedUpload === this.upload).length;
     const { dueTime, regularTime, freeTime } = this.getHedgeTimes(base, pendingCount, now);
@@ -343,10 +345,7 @@ export class Call<T> {
   private keepFurthestDownload(now: number): boolean {
     const advancing = this.pending.filter((attempt) => attempt.isAdvancing(now) && now < attempt.transferDeadline);
     for (const attempt of advancing.sort((left, right) => right.receivedBytes - left.receivedBytes).slice(1)) attempt.cancel();
-    // Some platforms deliver a body only when it is complete.
-    const awaitsBody = ({ headerTime, receivedBytes, transferDeadline }: Attempt) =>
-      receivedBytes === 0 && now < Math.min(headerTime + SILENCE_TIMEOUT_MS, transferDeadline);
-    return advancing.length > 0 || this.pending.some(awaitsBody);
+    return advancing.length > 0;
   }
 
   /**
