@@ -206,7 +206,12 @@ func (f *rosterFollower) ReceiveIntroduction(data []byte, isFromPeer bool) {
 		case f.extended <- struct{}{}:
 		default:
 		}
-		err = r.updatePeers(r.roster.Load().GetSettledChangeCount())
+		// An earlier release may have recorded the next change during a replacement, whose outgoing voter is needed until its end.
+		completedCount := int(proven.Metadata.Position.Membership.ChangeCount)
+		if proven.Metadata.Position.Membership.IsJoint() {
+			completedCount--
+		}
+		err = r.updatePeers(min(r.roster.Load().GetSettledChangeCount(), completedCount))
 	}
 	if err != nil {
 		r.logger.Warn("cannot update the roster", "error", err)

@@ -5,7 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
@@ -38,6 +41,29 @@ func crashDuringReplacements(t *testing.T, count int) (f *fixture, backupPath st
 
 func TestRestoreCompletesTwoInterruptedReplacementsOnDifferentHosts(t *testing.T) {
 	t.Parallel()
+	checkRestoreOfTwoReplacements(t, func(f *fixture) { f.startReplicas(2, 3) })
+}
+
+// The first incoming voter gets a proof of the first epoch's end, while the joint configuration still needs voter 0.
+func TestIncomingVoterThatStartsLateCompletesTwoReplacements(t *testing.T) {
+	t.Parallel()
+	checkRestoreOfTwoReplacements(t, func(f *fixture) {
+		f.waitForStatus(1, "has certified the end of its epoch", func(status api.Status) bool { return status.Epoch == 1 })
+		// The proof then often precedes the answer of voter 0, and the execution of the same changes.
+		f.Replicas[0].Pause()
+		requireNoError(t, errors.Join(f.Replicas[2].SetFaults(config.Faults{ExecutionDelay: 4 * time.Second}), f.Replicas[2].Start()))
+		f.waitForStatus(2, "has the certificate of the first epoch's end", func(api.Status) bool {
+			roster, err := membership.LoadRoster(f.getRosterPath(2))
+			return err == nil && len(roster.EpochCertificates) > 0
+		})
+		requireNoError(t, f.Replicas[2].SetFaults(config.Faults{}))
+		f.Replicas[0].Resume()
+		f.startReplicas(3)
+		f.waitUntilVoting(2)
+	})
+}
+
+func checkRestoreOfTwoReplacements(t *testing.T, startIncomingVoters func(*fixture)) {
 	f, backupPath := crashDuringReplacements(t, 2)
 	requireCommandError(t, "restore one of the outgoing voters [0 1] first", "restore", "--dir", f.Replicas[2].Directory, backupPath)
 	height := findRestoreHeight(mustRunCommand(t, "restore", "--dir", f.Replicas[0].Directory, backupPath))
@@ -45,7 +71,7 @@ func TestRestoreCompletesTwoInterruptedReplacementsOnDifferentHosts(t *testing.T
 		mustRunCommand(t, "restore", "--dir", process.Directory, "--height", height, backupPath)
 	}
 	requireNoError(t, errors.Join(f.Replicas[0].Start(), f.Replicas[1].Start()))
-	f.startReplicas(2, 3)
+	startIncomingVoters(f)
 	f.waitUntilKeyIsErased(0)
 	f.waitUntilKeyIsErased(1)
 	f.requireAcknowledged(2, 3)
