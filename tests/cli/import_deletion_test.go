@@ -33,7 +33,7 @@ func TestImportMakesNoRequestForEachDeletedAccount(t *testing.T) {
 	if count := requestCount.Load(); count >= deletionCount {
 		t.Errorf("the import made %d requests, expected fewer than %d", count, deletionCount)
 	}
-	if count := strings.Count(s.run("export $C"), `"deletion":"done"`); count != deletionCount {
+	if count := strings.Count(s.run(exportNewest), `"deletion":"done"`); count != deletionCount {
 		t.Errorf("%d deletions are done, expected %d", count, deletionCount)
 	}
 }
@@ -44,7 +44,7 @@ func TestImportResumesAfterItDeletesAnAccountThatItCreated(t *testing.T) {
 	s.writeFile("input", formatAccount("ann", 1)+formatDeletedAccount("ann")+formatAccount("bob", 7))
 	s.killImportBeforeReceipt(`"deletion"`)
 	s.run("import $A input")
-	requireContains(t, s.run("export $C"), `"deletion":"done"`, `"write_limit":7`)
+	requireContains(t, s.run(exportNewest), `"deletion":"done"`, `"write_limit":7`)
 }
 
 func TestImportResumesTheWaitForADeletionWithoutRepeatingItsBatch(t *testing.T) {
@@ -70,5 +70,5 @@ func TestImportResumesTheWaitForADeletionWithoutRepeatingItsBatch(t *testing.T) 
 	killImport()
 	s.run("import $A", s.writeFile("edit", formatAccount("bob", 7)))
 	requireContains(t, s.run("import $A input"), "(lines 3-3)")
-	requireContains(t, s.run("export $C"), `"write_limit":7`, formatUsers("bob=1"))
+	requireContains(t, s.run(exportNewest), `"write_limit":7`, formatUsers("bob=1"))
 }

@@ -17,6 +17,9 @@ import (
 	"github.com/proofjoin/proofjoin/internal/tool/cluster"
 )
 
+// exportNewest has every write before its start. From a replica's eighth lease on, a plain export can share one that is up to 5 s old.
+const exportNewest = "export $C --nonce-per-read"
+
 func startUsersShell(t *testing.T) *shell {
 	return startShell(t, cluster.InitOptions{Replicas: 1, Settings: config.Settings{Memory: 1500 << 20}, SchemaJSON: []byte(`{"version": 1, "collections": [
 		{"name": "users", "primary_key": ["id"], "write": {"owner_field": "id"}, "indexes": [{"name": "by_handle", "fields": ["handle"], "unique": true}],
@@ -63,7 +66,7 @@ func (s *shell) killImportBeforeReceipt(line string) {
 	command := s.newCommand("import $A input --endpoints", s.startProxy(func(writer http.ResponseWriter, request *http.Request, replica http.Handler) {
 		response := httptest.NewRecorder()
 		if replica.ServeHTTP(response, request); request.URL.Path == api.WritePath || request.URL.Path == api.ResultsPath {
-			if export, _, _ := runCommand(s.newCommand("export $C")); strings.Contains(export, line) {
+			if export, _, _ := runCommand(s.newCommand(exportNewest)); strings.Contains(export, line) {
 				signalExecution()
 				<-request.Context().Done()
 				return
@@ -83,11 +86,11 @@ func TestImportResumesAfterAKillWithinASplitBatch(t *testing.T) {
 		formatUsers("a=3 c=2 a=4 d=5")+formatExpensiveNote("3"))
 	s.killImportBeforeReceipt(formatUser("b", "1"))
 	s.run("import $A input")
-	requireContains(t, s.run("export $C"), formatUsers("a=4 b=1 c=2 d=5"))
+	requireContains(t, s.run(exportNewest), formatUsers("a=4 b=1 c=2 d=5"))
 	s.writeFile("input", formatUsers("a=6 b=4")+formatExpensiveNote("4")+formatExpensiveNote("5")+formatUsers("c=1")+formatExpensiveNote("6"))
 	s.killImportBeforeReceipt(formatUser("b", "4"))
 	s.run("import $A input")
-	requireContains(t, s.run("export $C"), formatUsers("a=6 b=4 c=1 d=5"))
+	requireContains(t, s.run(exportNewest), formatUsers("a=6 b=4 c=1 d=5"))
 }
 
 func TestResumedImportKeepsAnEditOfTheWrittenPartOfABatch(t *testing.T) {
@@ -97,7 +100,7 @@ func TestResumedImportKeepsAnEditOfTheWrittenPartOfABatch(t *testing.T) {
 	s.killImportBeforeReceipt(formatUser("b", "2"))
 	s.run("update $A users id=a handle=edited")
 	s.run("import $A input")
-	requireContains(t, s.run("export $C"), formatUsers("a=edited b=2"))
+	requireContains(t, s.run(exportNewest), formatUsers("a=edited b=2"))
 }
 
 func TestImportWritesNoBatchAfterARejectedOne(t *testing.T) {
@@ -129,7 +132,7 @@ func TestResumedImportKeepsAnEditOfAnUnacknowledgedLine(t *testing.T) {
 		s.run("update $A users id=a handle=edited")
 		s.run("put $A users id=b handle=replaced")
 		requireContains(t, s.run("import $A", s.writeFile("input", input+formatUsers("b=2"))), "wrote 1 document")
-		requireContains(t, s.run("export $C"), formatUsers("a=edited b=2"))
+		requireContains(t, s.run(exportNewest), formatUsers("a=edited b=2"))
 	}
 }
 
@@ -141,9 +144,9 @@ func TestImportRefusesToResumeAfterAChangeOfAWrittenLine(t *testing.T) {
 	for _, changed := range []string{"a=1 b=2", "a=1 b=2 a=4"} {
 		s.requireFailure("pass --restart", "import $A", s.writeFile("input", formatUsers(changed)))
 	}
-	requireContains(t, s.run("export $C"), formatUsers("a=3 b=2"))
+	requireContains(t, s.run(exportNewest), formatUsers("a=3 b=2"))
 	s.run("import $A --restart input")
-	requireContains(t, s.run("export $C"), formatUsers("a=4 b=2"))
+	requireContains(t, s.run(exportNewest), formatUsers("a=4 b=2"))
 }
 
 func startNotesShell(t *testing.T, hasTombstones bool) *shell {
@@ -176,7 +179,7 @@ func TestImportResumesAfterLinesThatCannotBeRepeated(t *testing.T) {
 			s.writeFile("input", test.input)
 			s.killImportBeforeReceipt(test.killTrigger)
 			s.run("import $A input")
-			if export := s.run("export $C"); !strings.Contains(export, test.expected) || strings.Contains(export, `{"collection":"notes"`) {
+			if export := s.run(exportNewest); !strings.Contains(export, test.expected) || strings.Contains(export, `{"collection":"notes"`) {
 				t.Errorf("the export is %s, expected %s and no note", export, test.expected)
 			}
 		})
@@ -195,10 +198,10 @@ func TestKnownIssueImportThatStartsOverStopsAtAConflictingLine(t *testing.T) {
 			t.Parallel()
 			s := startNotesShell(t, true)
 			s.run("import $A", s.writeFile("input", input))
-			expected := s.run("export $C")
+			expected := s.run(exportNewest)
 			// Once this succeeds, make it a regression test and remove its row from docs/known-issues.md.
 			s.requireFailure("line 1: write rejected ("+reason, "import $A --restart input")
-			if actual := s.run("export $C"); actual != expected {
+			if actual := s.run(exportNewest); actual != expected {
 				t.Errorf("the export is %s, expected %s", actual, expected)
 			}
 		})
@@ -214,9 +217,9 @@ func TestImportStopsAtADocumentOfADeletedOwnerAndLosesNoOther(t *testing.T) {
 	input := fillBatch(formatNote(0, "carol")+rejectedLine, "first") +
 		fillBatch(formatDeletedAccount("ann")+formatDeletedAccount("bob"), "second") + formatNote(0, "carol")
 	requireContains(t, s.requireFailure("line 2: write rejected (account_deleted", "import $A", s.writeFile("input", input)), "wrote no document")
-	requireContains(t, s.run("export $C"), stored)
+	requireContains(t, s.run(exportNewest), stored)
 	s.run("import $A", s.writeFile("input", strings.Replace(input, rejectedLine, "", 1)))
-	requireContains(t, s.run("export $C"), formatNote(0, "carol")+formatNote(1, "dan"))
+	requireContains(t, s.run(exportNewest), formatNote(0, "carol")+formatNote(1, "dan"))
 }
 
 func TestImportNamesTheFirstRejectedLineAlthoughALaterOneReplacesIt(t *testing.T) {
@@ -230,7 +233,7 @@ func TestImportReusesTheUniqueValueOfAnAccountThatItDeletes(t *testing.T) {
 	t.Parallel()
 	s := startUsersShell(t)
 	s.run("import $A", s.writeFile("input", fillBatch(formatUsers("a=1"), "filler")+formatDeletedAccount("a")+formatUsers("b=1")))
-	requireContains(t, s.run("export $C"), formatUsers("b=1"), `"deletion":"done"`)
+	requireContains(t, s.run(exportNewest), formatUsers("b=1"), `"deletion":"done"`)
 }
 
 func TestResumedImportKeepsAnEditOfARepeatedKeyThatItReportedAsWritten(t *testing.T) {
@@ -242,7 +245,7 @@ func TestResumedImportKeepsAnEditOfARepeatedKeyThatItReportedAsWritten(t *testin
 	s.requireFailure("(lines 1-1001)", "import $A", s.writeFile("input", corrected+"{bad\n"))
 	s.run("put $A notes id=0 owner=carol")
 	s.run("import $A", s.writeFile("input", corrected))
-	requireContains(t, s.run("export $C"), formatNote(0, "carol"))
+	requireContains(t, s.run(exportNewest), formatNote(0, "carol"))
 }
 
 // startProxy returns the URL of a proxy of the first replica, which passes each request to handle.

@@ -36,10 +36,10 @@ func TestTakedownThatASyncSkipsLeavesTheDisk(t *testing.T) {
 		putPost("later", rand.Text())
 	}
 	putPost("later", laterText)
-	for _, isInLog := range []bool{true, false} {
-		for _, peer := range f.Replicas[:3] {
-			f.waitForFiles(checkpoint.GetPaths(peer.Directory).Log, laterText, isInLog)
-		}
+	// The state shows that a peer has had the block. Its log has it for only a second.
+	for _, peer := range f.Replicas[:3] {
+		f.waitForFiles(checkpoint.GetPaths(peer.Directory).State, laterText, true)
+		f.waitForFiles(checkpoint.GetPaths(peer.Directory).Log, laterText, false)
 	}
 	clustertest.StartAll(t, f.Cluster)
 	f.waitForFiles(absent.Directory, text, false)
