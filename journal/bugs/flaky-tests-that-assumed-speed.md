@@ -11,3 +11,5 @@ On busy cores, the first two tests failed once each in about 20 runs. The sleeps
 | `TestTakedownThatASyncSkipsLeavesTheDisk` | It had to find a text in three logs that keep it for a second | It finds the text in their states, before it waits for the logs to lose it |
 
 Their assertions are the same. `TestTakedownErasesBytesFromEveryReplica` still has to find a text in the logs within their retention of 3 s, which only the sleeps exceeded.
+
+The TypeScript tests of an endless body downloaded up to their limit of 64 MiB within the default timeout of 10 s, and exceeded that in 1 of 7 runs on busy cores. They check the limit of the size, and now have 120 s.

@@ -552,7 +552,7 @@ for (const encoding of ["identity", "gzip"]) {
     });
     await once(server, "listening");
     const endpoints = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
-    const client = createVectorClient(file, honest, { endpoints, fetch });
+    const client = createVectorClient(file, honest, { endpoints, fetch, timeoutMs: 120_000 });
     await assert.rejects(readFeed(client.createSession(), FEED), /has at least 6[7-9]\d{6} bytes, expected at most 67108864/);
   });
 }
