@@ -1,6 +1,7 @@
 package proofjoin
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -114,11 +115,23 @@ func (s *sessionStorage) restorePage(request *api.QueryRequest) {
 	}
 }
 
-// savePage ignores an error, after which Cached returns an earlier page or none.
-func (s *sessionStorage) savePage(attempt *readAttempt, result *Result) {
-	now := s.client.readClock()
+// savePage ignores an error, after which Cached returns an earlier page or none. Without waitsForSave, it returns once it has the
+// storage's lock, so every later use of the storage still follows the save.
+func (s *sessionStorage) savePage(attempt *readAttempt, result *Result, waitsForSave bool) {
+	now, key := s.client.readClock(), storage.NewPageKey(&attempt.request)
 	page := &storage.Page{Header: *result.header, Proof: attempt.proof, HeldParts: attempt.heldParts, WallTime: now.Wall, ClusterTime: s.client.time.Estimate(now)}
-	_ = s.RunLocked(func() error {
-		return s.SavePage(storage.NewPageKey(&attempt.request), page, s.client.options.ProofCacheBytes)
-	})
+	locked := make(chan struct{})
+	save := func() {
+		_ = s.RunLocked(func() error {
+			close(locked)
+			return s.SavePage(key, page, s.client.options.ProofCacheBytes)
+		})
+	}
+	if waitsForSave {
+		save()
+		return
+	}
+	page.Proof = bytes.Clone(page.Proof) // The caller may release the response.
+	go save()
+	<-locked
 }

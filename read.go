@@ -181,7 +181,7 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			return err
 		}
 	}
-	for {
+	for waitsForSave := true; ; {
 		if _, err := c.call(ctx, call); err != nil && (scope.snapshot != nil || scope.isForWrite) {
 			return nil, err
 		} else if err != nil {
@@ -192,9 +192,9 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			return result, nil
 		}
 		if isStored {
-			// Another call can deliver a greater height while the page is saved. The next answer is not saved, so that it is not overtaken too.
-			if scope.session.storage.savePage(lastAttempt, result); !scope.session.raiseHeight(result.Height) {
-				isStored = false
+			// Another call can deliver a greater height while the page is saved. The next answer does not wait for that, so that it is not overtaken too.
+			if scope.session.storage.savePage(lastAttempt, result, waitsForSave); !scope.session.raiseHeight(result.Height) {
+				waitsForSave = false
 				result.Release()
 				continue
 			}

@@ -74,7 +74,9 @@ func (c *Client) OpenSession(backend Storage) (*Session, error) {
 // no session has that storage. The next one starts at height 0.
 func ClearSession(backend Storage) error {
 	records := storage.Records{Backend: backend}
-	return errors.Join(records.DeletePages(), records.Delete(schemaRecordName), records.Delete(sessionRecordName))
+	return storage.GetLocks(backend).RunLocked(func() error {
+		return errors.Join(records.DeletePages(), records.Delete(schemaRecordName), records.Delete(sessionRecordName))
+	})
 }
 
 // loadSchema gives a client without a schema the stored one. Its height is 0, so any proven schema replaces it.

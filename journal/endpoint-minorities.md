@@ -62,3 +62,4 @@ The limit of `TestHedgesToSilentEndpointsAreBounded` for a large request rose fr
 - Eight faulty endpoints in a row can still fail a call, as eight refusals are final.
 - One liar can still take 7.5 s of a call's 10 s. Only a measured rate of the client's link could lower that.
 - [Overtaken reads](bugs/watch-starved-reads-of-its-session.md) can still starve. That concerns honest replicas.
+- A new client whose connections are reset retries about 20 times in its first call. That is the backoff from 20 ms to 1 s over its timeout, paid by the initial budget, so it is unchanged.

@@ -108,6 +108,7 @@ func TestAnswerIsNotDeliveredBelowAReceiptThatOvertookItsSaving(t *testing.T) {
 	pending, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
 	requireSuccess(t, err)
 	requireName(t, session, "Ada")
+	requireName(t, session.Cached(time.Hour), "Ada")
 	_, err = pending.Wait(t.Context())
 	requireSuccess(t, err)
 }
