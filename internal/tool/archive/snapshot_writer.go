@@ -34,7 +34,7 @@ const (
 // ErrConcurrentSnapshot is the error of the later of two concurrent writers.
 var ErrConcurrentSnapshot = errors.New("another snapshot was added to the archive meanwhile, so this one was discarded")
 
-var errUnlistedSnapshot = errors.New(`the storage does not list the new snapshot, so it was discarded; some S3 servers do that for a prefix with "//", "/./" or "/../"`)
+var errUnlistedSnapshot = errors.New(`the storage does not list the new snapshot; some S3 servers do that for a prefix with "//", "/./" or "/../"`)
 
 // SnapshotSource is a replica.
 type SnapshotSource interface {
@@ -275,7 +275,9 @@ func (a *Archive) commitSnapshot(ctx context.Context, s *snapshot) (int64, error
 		return 0, err
 	}
 	name, compressed := getSnapshotName(s.sequence), compressObject(content)
-	if err := a.objects.Create(ctx, name, compressed); err != nil {
+	err = a.objects.Create(ctx, name, compressed)
+	isCreated := err == nil
+	if !isCreated {
 		// The write may have taken effect and lost its response, and its repetition then finds the name taken.
 		switch stored, readErr := a.objects.Get(ctx, name); {
 		case readErr == nil && bytes.Equal(stored, compressed):
@@ -285,7 +287,8 @@ func (a *Archive) commitSnapshot(ctx context.Context, s *snapshot) (int64, error
 			return 0, fmt.Errorf("write object %s: %w", name, err)
 		}
 	}
-	if err = a.checkIndexIsListed(ctx, s.sequence, content); errors.Is(err, ErrConcurrentSnapshot) || errors.Is(err, errUnlistedSnapshot) {
+	// Without a listing, an equal index that was not created here may be an earlier snapshot of the same state.
+	if err = a.checkIndexIsListed(ctx, s.sequence, content); errors.Is(err, ErrConcurrentSnapshot) || errors.Is(err, errUnlistedSnapshot) && isCreated {
 		err = errors.Join(err, a.objects.Delete(ctx, name))
 	}
 	return int64(len(compressed)), err
