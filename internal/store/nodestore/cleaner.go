@@ -177,8 +177,13 @@ func (c *cleaner) removeGarbageLocked(ctx context.Context, ratio float64, minByt
 		return err
 	}
 	var liveBytes, deadBytes int64
+	// Cleaning a segment of a view frees nothing until that ends, so those copies leave half of the space that views keep too.
+	retainedCopyBytes := (c.store.getFreeBytes() - c.waitingBytes.Load() - c.store.MeasureRemovedBytes()) / 2
 	for _, candidate := range candidates {
 		liveBytes += candidate.getLiveBytes()
+	}
+	candidates = slices.DeleteFunc(candidates, func(state segmentState) bool { return state.IsRetained && state.getCopyBytes() > retainedCopyBytes })
+	for _, candidate := range candidates {
 		deadBytes += candidate.getDeadBytes()
 	}
 	// Garbage may take half of the space that the live records leave, so the throttle keeps a quarter of that free.
@@ -193,6 +198,12 @@ func (c *cleaner) removeGarbageLocked(ctx context.Context, ratio float64, minByt
 		return float64(state.AgeBytes+1) * float64(state.getDeadBytes()) / float64(state.getLiveBytes()+1)
 	}
 	slices.SortFunc(candidates, func(a, b segmentState) int { return cmp.Compare(getBenefit(b), getBenefit(a)) })
+	candidates = slices.DeleteFunc(candidates, func(state segmentState) bool {
+		if state.IsRetained {
+			retainedCopyBytes -= state.getCopyBytes()
+		}
+		return state.IsRetained && retainedCopyBytes < 0
+	})
 	if candidates = c.limitCopies(candidates); len(candidates) == 0 {
 		return nil
 	}
@@ -205,9 +216,10 @@ func (c *cleaner) removeGarbageLocked(ctx context.Context, ratio float64, minByt
 }
 
 // measurePendingBytes returns the size of the segments that need no more cleaning. They occupy the disk until a checkpoint has
-// removed them and their readers have ended.
+// removed them and the older snapshots have expired. It omits those that only views keep, which can last for hours.
 func (c *cleaner) measurePendingBytes() int64 {
-	return c.waitingBytes.Load() + c.store.segments.MeasureAllRemoved()
+	removedBytes, _ := c.store.space.measureRemoved()
+	return c.waitingBytes.Load() + removedBytes
 }
 
 // limitCopies returns candidates in order, without each one whose copies would not fit beside those of the earlier ones.

@@ -82,3 +82,32 @@ func TestPurgeWaitsForItsRemovedSegments(t *testing.T) {
 		}
 	})
 }
+
+// overwriteAll replaces every step-th value, and frees all that no view keeps.
+func overwriteAll(t *testing.T, store *Store, step int) {
+	putRandomValues(t, store, smallDiskValueCount, smallDiskValueBytes, func(number int) bool { return number%step == 0 })
+	requireNoError(t, errors.Join(store.Checkpoint(store.Latest(), nil), store.segments.Seal()))
+	putRandomValues(t, store, 0, 0, nil)
+	store.recycler.recycleExpired(0)
+	store.cleaner.releaseExpired()
+}
+
+func TestViewThatKeepsMoreThanIsFreeStopsNeitherTheCleanerNorAPurge(t *testing.T) {
+	store, fs := openOnSmallDisk(t, 1<<30)
+	stopWorkers(store)
+	retention := store.segments.Retain()
+	defer retention.Release()
+	for range 2 { // The version seeds the values.
+		putRandomValues(t, store, 0, 0, nil)
+	}
+	overwriteAll(t, store, 1)
+	overwriteAll(t, store, 2)
+	fs.totalBytes = store.GetStatistics().DiskBytes + store.MeasureRemovedBytes()/2
+	if requireNoError(t, store.cleaner.removeGarbage(t.Context(), garbageRatio, 0)); store.GetStatistics().CleanedBytes == 0 {
+		t.Error("CleanedBytes is 0, expected a pass over the segments that follow the view")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	requireNoError(t, store.Checkpoint(store.Latest(), nil))
+	requireNoError(t, store.Purge(ctx, engine.PurgeScope{Trees: []string{"other"}}))
+}

@@ -75,7 +75,7 @@ func (p *purge) run(ctx context.Context, scope engine.PurgeScope) error {
 	err := p.markSegments(ctx, tags)
 	// Between the passes the cleaner works as usual, because a purge of whole trees can take hours.
 	for isFinished := false; !isFinished && err == nil; {
-		if isFinished, err = p.runPass(ctx); err == nil {
+		if isFinished, err = p.runPass(ctx); err == nil && !isFinished {
 			err = p.waitForSpace(ctx)
 		}
 	}
@@ -105,16 +105,19 @@ func (p *purge) run(ctx context.Context, scope engine.PurgeScope) error {
 
 // waitForSpace returns once the segments that earlier passes have emptied leave room for the copies of another.
 func (p *purge) waitForSpace(ctx context.Context) error {
-	needsAll := p.needsPendingSpace
+	lackedRoom := p.needsPendingSpace
 	p.needsPendingSpace = false
 	for s, c := p.store, p.cleaner; ctx.Err() == nil; engine.Sleep(ctx, purgePollInterval) {
-		if s.MeasureFreeSpace(); c.hasMuchWaiting() || needsAll && c.waitingBytes.Load() > 0 {
+		if s.MeasureFreeSpace(); c.hasMuchWaiting() || lackedRoom && c.waitingBytes.Load() > 0 {
 			if err := c.waitForCheckpoint(ctx, nil); err != nil {
 				return err
 			}
 		}
-		if removedBytes := s.MeasureRemovedBytes(); removedBytes == 0 || !needsAll && removedBytes <= s.getFreeBytes()/2 {
-			return nil
+		if removedBytes, _ := s.space.measureRemoved(); removedBytes <= s.getFreeBytes()/2 {
+			if lackedRoom {
+				engine.Sleep(ctx, purgePollInterval)
+			}
+			return ctx.Err()
 		}
 	}
 	return ctx.Err()

@@ -224,6 +224,8 @@ type Info struct {
 	Tags      uint64
 	// AgeBytes counts the bytes written to the set since the segment was created, or else since Open.
 	AgeBytes int64
+	// IsRetained means that the segment would stay on disk after its removal and Release, as for a Retention.
+	IsRetained bool
 }
 
 // ListSealed returns the segments to which nothing more is appended, and that no commit has removed.
@@ -232,7 +234,7 @@ func (s *Set) ListSealed() (infos []Info) {
 	defer s.mutex.Unlock()
 	for _, listed := range *s.files.Load() {
 		if listed != nil && !listed.isRemoved && listed.stream.Load() == nil {
-			infos = append(infos, Info{listed.number, listed.writtenBytes.Load(), listed.tags.Load(), s.writtenBytes.Load() - listed.createdAt})
+			infos = append(infos, Info{listed.number, listed.writtenBytes.Load(), listed.tags.Load(), s.writtenBytes.Load() - listed.createdAt, listed.referenceCount > 1})
 		}
 	}
 	return infos
