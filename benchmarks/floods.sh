@@ -4,7 +4,7 @@
 #
 #   benchmarks/floods.sh DIRECTORY [KIND[:ITEMS]...]
 #
-# DIRECTORY is loaded on first use. FLOOD is a build of benchmarks/flood, whose kinds these are; "write" is that of `proofjoin bench`.
+# DIRECTORY must not exist, because the other clients' answers are compared with the model. FLOOD is a build of benchmarks/flood, whose kinds these are; "write" is that of `proofjoin bench`.
 set -euo pipefail
 directory=$1
 shift
@@ -12,11 +12,9 @@ shift
 : "${PROOFJOIN:=proofjoin}" "${FLOOD:=flood}" "${WORKLOAD:=workloads/large-app.json}" "${SCALE:=0.003}" "${MEMORY:=512MiB}" "${BASE_PORT:=20000}"
 : "${LEADER_CPUS:=0}" "${FOLLOWER_CPUS:=1}" "${GENERATOR_CPUS:=2-7}" "${DURATION:=60}" "${CONNECTIONS:=8000}" "${READ_RATE:=100}" "${WRITE_RATE:=200}"
 
-if [[ ! -d $directory ]]; then
-  openssl req -x509 -newkey rsa:2048 -nodes -keyout "$directory.pem" -out "$directory.pem" -subj /CN=flood -addext subjectAltName=IP:127.0.0.1 2>/dev/null
-  "$PROOFJOIN" cluster init --dir "$directory" --replicas 2 --workload "$WORKLOAD" --scale "$SCALE" --memory "$MEMORY" --base-port "$BASE_PORT" \
-    --tls-certificate "$(realpath "$directory.pem")" --tls-key "$(realpath "$directory.pem")" >/dev/null 2>&1
-fi
+openssl req -x509 -newkey rsa:2048 -nodes -keyout "$directory.pem" -out "$directory.pem" -subj /CN=flood -addext subjectAltName=IP:127.0.0.1 2>/dev/null
+"$PROOFJOIN" cluster init --dir "$directory" --replicas 2 --workload "$WORKLOAD" --scale "$SCALE" --memory "$MEMORY" --base-port "$BASE_PORT" \
+  --tls-certificate "$(realpath "$directory.pem")" --tls-key "$(realpath "$directory.pem")" >/dev/null
 mapfile -t urls < <(jq -r '.endpoints[]' "$directory/cluster.json")
 replica_ids=()
 trap 'kill "${replica_ids[@]}"; wait' EXIT
@@ -33,9 +31,9 @@ done
 leader=$(curl -sk "${urls[0]}/v1/status" | jq .leader)
 taskset -acp "$LEADER_CPUS" "${replica_ids[leader]}" >/dev/null
 
-# run_bench takes the read rate, the write rate and the seconds.
+# run_bench takes the read rate, the write rate, the seconds and the number of answers to compare.
 run_bench() {
-  taskset -c "$GENERATOR_CPUS" "$PROOFJOIN" bench --cluster "$directory/cluster.json" --key "$directory/admin.key" --workload "$WORKLOAD" --scale "$SCALE" --samples 0 \
+  taskset -c "$GENERATOR_CPUS" "$PROOFJOIN" bench --cluster "$directory/cluster.json" --key "$directory/admin.key" --workload "$WORKLOAD" --scale "$SCALE" --samples "$4" \
     --endpoints "${urls[leader]}" --ca-file "$directory.pem" --run "$RANDOM" --read-rate "$1" --write-rate "$2" --warm-up 2s --duration "$3s" --json 2>/dev/null
 }
 
@@ -44,16 +42,16 @@ run_flood() {
     -workload "$WORKLOAD" -scale "$SCALE" -addresses 5000 "$@"
 }
 
-summarize_bench() {
-  jq -r '"failed \(.read_failures)/\(.read_count) reads, \(.write_failures)/\(.write_count) writes; p99 \(.read_p99_ms | round), \(.write_p99_ms | round) ms; \(.writes_per_second | round) writes/s"'
-}
-
+# One run of the other clients spans all floods. Its first seconds fill the results, which a lookup searches, and calls time out in the pauses.
+readonly settle_seconds=30 capacity_seconds=8 pause_seconds=10 startup_seconds=3
+kinds=()
 for argument in "$@"; do
-  if [[ $argument == write ]]; then
-    capacity=$(run_bench "$READ_RATE" "$((WRITE_RATE * 40))" 15 | jq '.writes_per_second | round')
-    echo "write: capacity $capacity; $(run_flood -kind status -rate 1 -duration "${DURATION}s" | cut -d' ' -f15- & run_bench "$READ_RATE" "$((3 * capacity))" "$DURATION" | summarize_bench)"
-    continue
-  fi
+  [[ $argument == write ]] || kinds+=("$argument")
+done
+run_bench "$READ_RATE" "$WRITE_RATE" "$((settle_seconds + ${#kinds[@]} * (capacity_seconds + DURATION + pause_seconds + startup_seconds)))" 5000 >"$directory/others.json" &
+bench_id=$!
+sleep "$settle_seconds"
+for argument in "${kinds[@]}"; do
   IFS=: read -r kind item_count <<<"$argument"
   flags=(-kind "$kind" -items "${item_count:-1}")
   # The capacity is that beside the other clients. It takes enough connections to cover the waits, and few enough for an answer within 1 s.
@@ -62,12 +60,24 @@ for argument in "$@"; do
     large-query) connection_count=4 ;;
     *) connection_count=32 ;;
   esac
-  run_bench "$READ_RATE" "$WRITE_RATE" 5 >/dev/null &
-  capacity=$(run_flood "${flags[@]}" -connections "$connection_count" -warm-up 3s -duration 5s | cut -d' ' -f2)
-  wait $!
-  run_bench "$READ_RATE" "$WRITE_RATE" "$((DURATION + 2))" | summarize_bench >"$directory/others.txt" &
-  sleep 3
+  capacity=$(run_flood "${flags[@]}" -connections "$connection_count" -warm-up 2s -duration "$((capacity_seconds - 2))s" | cut -d' ' -f2)
+  start=$EPOCHSECONDS
   flooded=$(run_flood "${flags[@]}" -connections "$CONNECTIONS" -rate "$((3 * capacity))" -warm-up 0s -duration "${DURATION}s")
-  wait $!
-  echo "$argument: capacity $capacity; $flooded; others $(cat "$directory/others.txt")"
-done
+  sleep "$pause_seconds"
+  echo "$start $EPOCHSECONDS $argument: capacity $capacity; $flooded"
+done >"$directory/floods.txt"
+exit_status=0
+wait "$bench_id" || exit_status=$?
+while read -r start end summary; do
+  jq -r --argjson from "$start" --argjson to "$end" --arg summary "$summary" '(.start | sub("\\.[0-9]+"; "") | fromdate) as $origin |
+    .timeline | map(select($origin + .second | . >= $from and . < $to)) | def sum(field): map(field) | add;
+    "\($summary); others failed \(sum(.read_failures))/\(sum(.feeds + .read_failures)) reads, \(sum(.write_failures))/\(sum(.writes + .write_failures)) writes"' "$directory/others.json"
+done <"$directory/floods.txt"
+jq -r '"wrong answers: \(.wrong_answers) of \(.answers_compared); lost writes: \(.lost_writes)"' "$directory/others.json"
+
+if ((${#kinds[@]} < $#)); then
+  capacity=$(run_bench "$READ_RATE" "$((WRITE_RATE * 40))" 15 0 | jq '.writes_per_second | round')
+  summary='"failed \(.read_failures)/\(.read_count) reads, \(.write_failures)/\(.write_count) writes; \(.writes_per_second | round) writes/s"'
+  echo "write: capacity $capacity; $(run_flood -kind status -rate 1 -duration "${DURATION}s" | cut -d' ' -f15- & run_bench "$READ_RATE" "$((3 * capacity))" "$DURATION" 0 | jq -r "$summary")"
+fi
+exit "$exit_status"

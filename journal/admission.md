@@ -120,7 +120,7 @@ Each cell is the range of three runs. [The switches](prototypes/admission-switch
 ### Large profiles beside a write overload
 
 With `large-profiles.json`, 10 million documents in 610 MiB and 2,500 feeds/s, a write overload raised the read p99 to 159, 1,434 and 8,389 ms at 7693afe1, with failed reads. 39b53940 had 48, 68 and 2,933 ms,
-and took a quarter of the writes. **No single change was found to cause it, and it is open.** These runs used [switches](prototypes/large-profiles-switches.patch), 8 cores and a busy guest with a shared disk.
+and took a quarter of the writes. **These runs found no cause.** [A later one did](#feeds-that-became-large-reads). These runs used [switches](prototypes/large-profiles-switches.patch), 8 cores and a busy guest with a shared disk.
 The first three rows are one run of 8 s each. The last is the range of the unchanged variant in two runs.
 
 | Writes/s | Read p99, ms | Index (about 130) and cached leaves, MB | Disk reads/s: queries | Lookups and large queries | Execution and prefetch | Background | Read, MB/s |
@@ -137,6 +137,45 @@ The first three rows are one run of 8 s each. The last is the range of the uncha
   The variants took turns of 3 or 4 s, and each inherited the backlog of the one before, so a small gain would be hidden. Execution's lag never lowered the limit of 36 active tasks in the run that counted it.
 - **The earlier pin limits did not either**, with a p99 of 6.2 s in one run. Without writes they halve the feeds' reads (14,600/s against 26,700), but the bytes stay at 545 MB/s.
 - The longer prefetch was not switched off, and 39b53940 was not run again on the busy guest.
+
+### Feeds that became large reads
+
+Sampling the queue showed what the disk's counters had hidden: **the class of large reads had a backlog throughout**, at a quarter of the read capacity. Its reads were [feeds with over 1 MiB of misses](bugs/cold-feeds-became-large-reads.md).
+The same data ran on 4 vCPUs of a guest at a load of 60 to 300, with a shared disk that gave 17,000 to 44,000 reads/s. Alone, the replica answered 2,800 to 4,000 feeds/s, or executed 2,100 to 3,000 writes/s.
+Each figure is one run of 8 s beside 12,000 or 24,000 offered writes/s, and no answer was compared.
+
+| Variant | Feeds/s offered | Not answered within 1 s, a second | p99, ms | Both overloaded: feeds/s | Writes/s |
+|---|--:|---|---|---|---|
+| 9e84cc87, and it with the later queue | 1,000; 1,300; 1,500; 1,500 | 13; 34; 36; 41 | 957; 650; 881; 1,030 | 1,041; 1,109; 1,284; 1,641 | 885; 367; 618; 739 |
+| Large reads with priority at the disk, and 8 at once | 1,500 | 103 | 715 | 1,276 | 900 |
+| A small read may load 8 MB, without a bound on its memory | 1,500 | 17 | 523 | 2,101 | 1,224 |
+| **That, with 1 MiB outside the cache** (chosen) | 1,300 in six runs | 0; 0; 1; 1; 6; 78 | 83; 274; 84; 377; 482; 681 | 2,097; 1,970; 1,712 | 955; 1,098; 1,164 |
+
+- Both overloaded, the feeds now keep about half and the writes a third or more. The runs with 6 and 78 refusals a second got 27,000 to 29,000 reads/s from the disk, and the best 44,000. I did not measure their capacity at that time.
+- **Feeds at over half of the capacity still lose:** 9% of 2,000 a second, and 17% of 2,500 on 6 vCPUs, against 18% before. A feed needs about 13 reads in place of 8, because the writes take its cache.
+  With the writes' third, that leaves about half. A bound on the writes' share of the cache was not built: most of it is the memory that waits for old snapshots, which the feeds' own misses fill too.
+- **Pausing execution while reads queue** was rejected by reasoning. It would be a second controller of the write rate, and cannot tell a replica whose reads have half from one whose reads have a quarter.
+
+### More workers beside continuous execution
+
+`social.json` at 0.05 from memory, with 600 connections of feeds and a write overload, on that busy guest. A cell has the feeds/s of single runs of 5 s, and then their writes/s, in thousands.
+
+| Variant | 1 vCPU | 3 vCPUs |
+|---|---|---|
+| Each alone | 9.5-12.9; 9.0-12.8 | 23-34; 28-46 |
+| One worker for each processor, as before | 2.4, 1.9, 1.8, 1.6; 8.5-11.2 | 10.0, 10.3; 35-37 |
+| A batch twice as long as its yield | | 9.0, 8.8; 30-31 |
+| Four times as long | | 10.2, 9.4; 32-38 |
+| Preemptions do not count toward a batch | | 9.1, 8.8; 30-31 |
+| Two workers, always | | 12.6, 12.5; 25-30 |
+| Two beside continuous execution, unless a query waits for the disk | 2.5, 2.6, 2.3, 2.8, 2.7; 6.5-9.5 | 9.2, 11.0; 21-26 |
+| **Three under those conditions** (chosen) | 3.2, 3.2; 7.0-7.6 | 10.7, 9.2; 16-23 |
+
+- **My wrong guess was the length of the batches.** Only the number of goroutines changes the share. The last two rows ran later, while other processes took up to half a core of the three.
+- **From disk, further workers took too much.** On one vCPU the writes kept 30 and 60%, against 69 and 85%. With the last condition they kept 46 and 57%, against 34 and 56% for the former build in the same turns.
+- Further workers at all times would lengthen each other's yields in a read flood, and with them the waits of consensus. That was not run.
+- **On 4 vCPUs that no other process used**, three alternating runs had 17,600 to 21,600 feeds/s and 36,000 to 41,000 writes/s, against 12,000 to 16,400 and 39,000 to 47,000 for 9e84cc87. Alone, they had 38,900 and 51,000.
+  So the reads keep 45 to 55%, where they kept 31 to 42%. The generator limited the writes at times. Eight processors were not run again.
 
 ### Who waits for a processor
 
@@ -191,6 +230,25 @@ So on one core neither shows, because the SDK leaves a slow replica by itself. U
 - Before, in runs of 15 s on one vCPU, the others lost 26% and 18% of their reads and writes beside status requests, and 17% and 19% beside lookups of 150 results. 500 unknown writes had 4%.
 - **Admission before the body** first gave those 3%: each refusal left input unread and closed its connection, and the handshakes took the core. The rest of the body is now discarded.
 
+### With compared answers
+
+The script's capacity for lookups had depended on whether the last 30 s had results, which explains the range above. One run of the other client now spans all floods, and compares its answers.
+These are floods of 60 s on one vCPU of the busy guest, with 5.8 million documents in 384 MiB, after [the changes to uploads](bugs/queued-uploads-delayed-each-other.md). Each is one run.
+**None of 5,000 answers was wrong**, no write was lost, and no run had an election or 0.5 s without a height.
+
+| Flood | Capacity, a second | Answered within 1 s | Others' failed reads; writes |
+|---|--:|--:|--:|
+| Status | 5,845 | 80% | 0; 0 |
+| Feeds | 1,150 | 83% | 54%; **16%** |
+| Large queries | 12 | 83% | 0; 0 |
+| Lookups of 2,000 results | 254 | **55%** | 0; 0 |
+| One write of an unknown key | 13,490 | **53%** | **2.1%**; 2.6% |
+| 500 such writes | 658 | **39%** | 0; 0 |
+
+- The large queries' capacity was measured for 6 s, and 19 a second were answered during the flood, half of them late. So their share is no evidence of a gain.
+- **Where the rest goes.** In profiles of the floods of large bodies, the other client took about 30% of the core. The collector took 11%, the 20 accepted handshakes a second 5%, refusals 5 to 8%, and the loop's yields and choices 5%.
+  These are of the whole core, and so half as much again of what the flood has. No single one would reach 80%.
+
 ## Large reads and the budget
 
 Large reads [waited for memory before their admission](bugs/large-reads-were-served-oldest-first.md), in an order of their own.
@@ -231,14 +289,16 @@ Feeds flooded one vCPU for 25 s. Each row is one run, and none is a fix:
 - **The failures need HTTP/1.1**, which `proofjoin bench` uses. Its reads and writes share one pool, so reads that wait in the flood's flows can hold every connection that it has. An HTTP/2 stream replaces an overdue request without an accept.
 - **The limit of the queue was not kept.** It refuses the whole excess, which is affordable at 1,400 feeds/s from disk, but [not for a feed from memory](overload-control.md). The flood still had 857 failed calls a second, and the writes stayed slow.
 - **Accepting every connection** was not built. Nothing tells the other client from the flood before its request, so each accept would cost a handshake.
-- **Not tried:** a separate pool of HTTP/1.1 connections for the writes of a client.
+- **A pool of HTTP/1.1 connections for each path** did not help. With it, `proofjoin bench` lost 6% of its writes beside feeds, and 8% of its reads beside unknown writes, in runs of 30 s.
+  The SDK closes all its idle connections once a request is silent, which a held one is. That would explain it, but was not tested.
 
 ## What remains
 
 - **A flood that holds every connection fails calls that need a new one.** No request is known before its accept. An HTTP/1.1 client whose own reads are of the flood's kind loses its connections with them, and then its writes fail too.
-- **On one vCPU, large queries get about 60%, and lookups of 2,000 results 41 to 61%.** Batches of unknown writes had 25 to 49%, and were not run again. Their checks had a third of the time, and the collector an eighth.
+- **On one vCPU, floods of large bodies and of unknown writes get [39 to 55%](#with-compared-answers).**
 - **Small writes of unknown keys from many addresses** share the flows of honest writes, which only the account's lookup tells apart.
-- **From memory, reads keep a quarter** beside a write overload.
+- **Beside a write overload, reads from memory keep only about a third** on one to three processors, and reads from disk half.
 - **Limits that are still separate.** A round of signature checks has batches for three quarters of the processors, each of which is now a task.
-  An accept has no admission, and each waiting write looks up one result at each new root without a task. Both rules of lag stay.
+  An accept has no admission, and each waiting write looks up one result at each new root without a task. Both rules of lag stay, because neither was shown to be redundant:
+  only `busy` moves a client to another replica, and only the halving gives a lagging voter more than a third of its disk.
 - **Not run:** a bare quorum of 31 voters under a read overload, a saturated disk, and floods over HTTP/2.

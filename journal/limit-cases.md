@@ -5,9 +5,9 @@ Each case was to be shown on real processes, with data larger than memory and wi
 | Case | Required | Result |
 |---|---|---|
 | [Three times the capacity of one kind of request](admission.md#floods-at-three-times-the-capacity) | No 3 s without a height, and no election | Met in every run |
-| | 80% of the capacity within 1 s, and 99.9% of the others' calls | Met for handshakes and nonces. **Missed** for status requests, large queries, large lookups and unknown keys, and for a client with HTTP/1.1 beside feeds |
+| | 80% of the capacity within 1 s, and 99.9% of the others' calls | [With compared answers](admission.md#with-compared-answers), one run each on one vCPU: 80 to 83% for status requests, feeds and large queries. Met earlier for handshakes and nonces. **Missed** for large lookups and unknown keys, with 39 to 55%, and for a client with HTTP/1.1 beside feeds or unknown writes |
 | [Three times the write capacity, at each block interval](outage-backlog.md#on-disk-with-compared-answers) | 90% executed | Met on disk with compared answers, and the processors as the limit: 95 to 108% at five intervals, with an error of about 7% |
-| [Reads and writes both overloaded](admission.md) | A third each | Met from disk on 8 cores. **Missed** from memory, where reads keep a quarter |
+| [Reads and writes both overloaded](admission.md#more-workers-beside-continuous-execution) | A third each | Met from disk on 8 cores, and from memory on 4. With `large-profiles.json`, the writes keep about a third. **At the limit** from memory on 1 and 3 cores, where reads keep 25 to 45%; 8 were not run again |
 | [A disk of 125 MB/s and 3,000 operations/s](cleaner-back-pressure.md) | No 3 s without a height, and no failed call | Met, in one run for each of two sizes of documents |
 | [31 of 60 voters under a read overload](pace.md) | Half of their write rate | Met for writes at half of the capacity. **37 to 45%** with writes overloaded too |
 | [A crash at 95% of the capacity](outage-backlog.md#on-disk-with-compared-answers) | Failures end within 10 s | **7 of 8 runs** on disk with compared answers, at 80 to 96%. In the other, 63 more calls failed from 14 to 15.6 s |

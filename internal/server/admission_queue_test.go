@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 )
 
 // newestFirstDelay is that of a small read.
@@ -278,5 +280,14 @@ func TestMovedTaskTakesASlotOfALimitedClassOnlyIfNoneWaits(t *testing.T) {
 	}
 	if next, _ := queue.pop(time.Time{}, true, 0); next != largeRead || queue.activeCount != 2 || feeds.activeCount != 1 {
 		t.Errorf("the next task is %v, with %d active ones and %d feeds, expected the large read, 2 and 1", next, queue.activeCount, feeds.activeCount)
+	}
+}
+
+// The queue limits the number of refusals, and not their cost. That of an upload includes reading its whole body.
+func TestKnownIssueRefusalsOfLargeBodiesAreAsFrequentAsSmallOnes(t *testing.T) {
+	key := getFlowKey(netip.MustParseAddr("192.0.2.1"), api.MaxRequestBytes)
+	timeoutCounts := countTimeouts(t, func(int) []flowKey { return []flowKey{key, key, key} })
+	if minCount := int(20 * time.Second / refusalInterval); timeoutCounts[key] < minCount {
+		t.Errorf("%d uploads were refused, expected at least %d; the known issue may be gone", timeoutCounts[key], minCount)
 	}
 }
