@@ -78,6 +78,23 @@ In a profile of its first 5 s, decoding and hashing pages took 39% of the CPU ti
 
 A preload that starts only after the replay took 14 s beside the backlog, and halved the write rate meanwhile: 179,888 of 360,146 calls failed, in one run.
 
+### With the current store
+
+One voter on one vCPU, with 2 GiB, 1 million documents in 530 MB of cache and 3,000 writes/s, was killed for 3 s. Each pair ran at the same time, with and without the replay's wait for the preload.
+Other work kept the machine's load above 150 and took over half of those vCPUs, so that the rate was uneven even before the kill. The last four pairs had their logs in memory.
+
+| Pair | Blocks to replay, with and without | Start until serving, in seconds | Failed writes of about 100,000 |
+|---|--:|--:|--:|
+| 1 | 19; 39 | 2.3; 7.6 | 39,718; 41,496 |
+| 2 | 26; 43 | 8.1; 7.7 | 68,666; 67,081 |
+| 3 | 9; 41 | 2.7; 5.7 | 39,903; 34,107 |
+| 4 | 44; 19 | 5.3; 2.5 | 12,886; 9,185 |
+| 5 | 19; 33 | 6.9; 9.1 | 37,085; 47,444 |
+| 6 | 48; 47 | 8.2; 9.2 | 42,836; 44,898 |
+
+The length of the replay decided more than the wait. With over 30 blocks, serving took 5.3 and 8.2 s with it, and 5.7 to 9.2 s without. So its removal would not meet the 3 s, and these runs show neither a gain nor a loss.
+It stays, because no run had the case that it is for: spare cores, and a disk whose random reads are the limit.
+
 ## Whether the backlog sustains itself
 
 It slows its own drain in three ways. At 6,000 writes/s, about 0.6 of the vCPU, it drained within 25 s of serving in all runs but one, where it outlasted the remaining 33 s.
