@@ -41,3 +41,7 @@ the export lists such an account last, and importing it starts the job again.
 The same review found that a stolen admin key could replace its own recovery key through a second admin. Protecting the recovery key of every admin would protect the thief's
 admins too, so the rule needs an asymmetry: only the account `admin` is protected. That alone leaves a race, because the thief's admins can create admins faster than they are removed. So
 while `admin` has a recovery key, only it grants that role.
+
+## Figures with the page store
+
+An account with 20,000 posts and 100,000 likes took 5.1 s, while another account's slowest write took 0.15 s. That is the worst of three runs of `go test ./tests/operations -run none -bench AccountDeletion -benchtime 1x`, with one replica on 2 vCPUs of an AMD EPYC KVM guest and the data on tmpfs. It also predates flow control.

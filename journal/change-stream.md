@@ -65,3 +65,15 @@ their keys only within a minute of a wait, so a cluster without watches pays not
 
 `BenchmarkWaiters` was first run with 8,000 watches, and the p99 delay was 2.6 to 2.7 s. The limit of open files allowed 5,000 waiters, and the rest had fallen back to polling, as designed. Writes kept a
 p99 of at most 155 ms, against 122 ms with one watch. With 4,000 watches none was refused, and the p99 was 10 to 15 ms.
+
+## Figures with the page store
+
+Two vCPUs of a 32-vCPU AMD EPYC KVM guest, shared with other load, with the files on tmpfs. The stream's figures are for `large-app.json`.
+
+| Measure | Result | Command |
+|---|---|---|
+| Bytes written for each write, log and checkpoints of 2 million documents | 1.7% more than without the stream | `go test ./internal/state -run NONE -bench WrittenBytes -benchtime 1x -workload ../../workloads/large-app.json -scale 0.001 -blocks 100 -block-writes 2000` |
+| Disk for the default retention | About 2 GB at 100 million changes, extrapolated from 20 bytes a change | |
+| Catching up on 182,000 changes, with the replica on the same vCPUs | 42,000 to 45,000 changes/s, and 127,000 to 144,000 with keys only | `proofjoin changes`, three runs |
+| One replica, with 10 posts/s and 4,000 watches of separate feeds | 0.11 to 0.12 cores, and 0.06 with one watch. A watch has the post 3 ms after its writer has the receipt; p99 10 to 15 ms | `go test ./tests/operations -run NONE -bench Waiters -benchtime 200x`, three runs |
+| Checking 10,000 waiting feeds against a block of 2,000 writes | 11 ms | `go test ./internal/replica/watch -run NONE -bench Release` |

@@ -25,7 +25,13 @@ holds the documents and traffic of all 15 released files to digests that the gen
 ## The baseline
 
 Today's `bench` sends query version 2, which 57db603 refuses, and that release's `bench` and `cluster init` refuse unknown fields. Sending the old protocol would be code
-that only keeps an old program running. The generator's traffic does not depend on the SDK, so five of its files compile in the old tree unchanged; docs/benchmarking.md has the commands.
+that only keeps an old program running. The generator's traffic does not depend on the SDK, so five of its files compile in the old tree unchanged. No replica runs them:
+
+```sh
+mkdir baseline && git archive 57db603 | tar -x -C baseline
+git archive 9dcf660 internal/bench/workload/{spec,validate,random,writes,deletions}.go | tar -x -C baseline
+(cd baseline && go build ./cmd/proofjoin) # OLD_BINARY is baseline/proofjoin
+```
 
 ## A first run
 

@@ -50,3 +50,17 @@ Random histories over a few keys compare each status with a model and each root 
 The last needs three specific writes in one block, and now has its own test. The fifth was in my first version: a step through a primary key field can change its target while the parent's body stays the same.
 
 One real defect got past them. When I made blocks reuse their memory, I did not reset the list of requested documents. With pins, the last phase always emptied that list. Without pins, a request survived into the next block and overwrote an unrelated document, so an existing account read as absent. The run for the row "Embedded values" above failed with `unknown_account`, and I first suspected the bulk load. Every random schema had pins. A quarter now have none, and those reproduce it.
+
+## Figures with the page store
+
+They are with pin limits of 16, from a 32-vCPU AMD EPYC KVM guest with 125 GiB and heavy other load.
+
+The number of referrers does not matter. The time of a block with one write:
+
+| Write | 1,000 referrers | 1,000,000 referrers |
+|---|---|---|
+| Edit the author's profile | 0.61 ms | 0.60 ms |
+| Like the quoted post | 0.76 ms | 0.69 ms |
+| Delete the quoted post (one sample) | 0.84 ms | 1.19 ms |
+
+    go test ./internal/state -run none -bench HotTarget -cpu 4 -v

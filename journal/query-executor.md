@@ -96,3 +96,28 @@ record with embedded values of its own, and a key list as the source of an `in`)
 
 Reading the code for work that the cost limit did not count found two cases: thousands of range conditions on one field,
 and a document that a merge meets once for each of its array elements.
+
+## Figures with the page store
+
+The times to prove, at 12,244 documents and at 10,396,004. [queries.md](../docs/queries.md#proof-size-and-time) has the method, the sizes and the times to verify.
+
+| Query | Prove, µs |
+|---|---|
+| One document by primary key | 1.9 / 2.3 |
+| One document by unique index | 1.9 / 1.4 |
+| List of 20 scattered ids | 13 / 21 |
+| Equality | 6.7 / 5.5 |
+| Range | 6.0 / 7.5 |
+| Prefix | 5.1 / 3.9 |
+| `in` of three topics | 33 / 39 |
+| `in` of two hashtags | 32 / 34 |
+| Offset of 100 / 100,000 | 7.9 / 10 |
+| Count of a range | 4.0 / 6.9 |
+| Sum of a range | 4.7 / 6.9 |
+| Top-k by like count | 3.8 / 5.5 |
+| Three newest replies of each row | 21 / 34 |
+| The feed's nine joins | 11 / 16 |
+| The feed's joins, join index bypassed | 55 / 71 |
+| Anti-join on moderation and blocks | 25 / 14 |
+| Timeline of 1,000 followed authors, with the joins | 1,127 / 3,067 |
+| That timeline with the anti-join | 1,950 / 5,420 |

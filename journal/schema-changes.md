@@ -76,3 +76,16 @@ compared with its model. Its TypeScript SDK read 9,048 equal feeds through a cha
 
 Dropping 400,000 likes and their count took a replica's files from 110 to 99 MiB, against 88 MiB for a new load of the rest. A purge
 had started before the last trees were cleared, and the next one was 6 hours away. The rewrite of the posts first took them to 279 MiB.
+
+## Figures with the page store
+
+| Change, with 200,000 posts and 20,000 profiles | Duration in three runs |
+|---|---|
+| Add an index to `posts` | 5.4-5.5 s |
+| Add a unique index to `profiles` | 1.0-1.1 s |
+| Add an embedded count to `posts`, which rebuilds their pins | 50-52 s |
+| Drop an index of `posts` | 3.4-3.5 s |
+
+These times also predate flow control. They are of `schema set --wait` under `proofjoin bench --workload workloads/social.json --scale 0.2 --read-rate 100 --write-rate 500`,
+with one replica and the generator on 2 vCPUs of a shared AMD EPYC KVM guest, and the data on tmpfs. The write p99 of a second rose from
+123-139 ms to 168-180 ms, as medians.

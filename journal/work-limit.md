@@ -112,3 +112,11 @@ Eight accounts together can still reach the second row.
 
 The writes of 1,000 posts are now `too_expensive`. I first measured 3 s for the other account, and looked for the cause in the leader's queue.
 Both accounts had used one client, and a client of its own removed the delay.
+
+## Figures with the page store
+
+They are with pin limits of 16, from a 32-vCPU AMD EPYC KVM guest with 125 GiB and heavy other load.
+
+While 16 accounts kept the blocks of one replica at the limit, with `memory` at 1 GiB, its resident memory peaked at 902 to 917 MiB, and another account's slowest write took 1.1 to 1.6 s. Those are three runs on 2 vCPUs, with the data on tmpfs:
+
+    go test ./tests/operations -run none -bench BlocksAtTheWorkLimit -benchtime 1x
