@@ -307,3 +307,11 @@ Before, the leader's core was full at 3,000 writes/s while the median one was 40
 and a quarter of the core goes to the tunnel and the kernel. Ten such voters took 3,900 of 5,000 writes/s in a rehearsal, so the size of the cluster costs a fifth, and the rest is the cost of a write. Voters that fell behind started 60 state syncs.
 
 That rehearsal's first merge named 11 lost writes. It is the false alarm described above: two generators read their writes back at heights that the next run had written, and the merge lacked that run. With both runs in the model, the real fleet has none.
+
+## Details of the reported runs
+
+The reports `1000-*` and `60-faults` are of commit 15f20b05, and the others of 94b19f90. [docs/fleet.md](../docs/fleet.md) has their tables.
+
+- In `1000-faults`: the first new leader lost the leadership as the 300 returned. Nearly all failed writes were refused in the 8 s after that restart.
+- With 60 voters, hosts took 0.8 to 1.1 cores from the average replica, and about 3 from the slowest tenth. Those fall behind, and their feeds move to the others, which then execute fewer writes.
+- All failed reads are those of 3 to 10 generators, whose own p99 is seconds. Inside the replicas, up to second 200, 97.6% of the queries of `60-memory-64` and 99.1% of those of `60-memory-192` took under 51 ms.

@@ -56,3 +56,16 @@ Not built:
 - **Compression in the replica** gains more than all of this, but costs about as much CPU as the feed. It stays with the load balancer.
 
 What remains of a mean proof is mostly hashes: the paths to copies, about 2 KB, and the viewer's likes, about 1.5 KB.
+
+## Compact proofs against those of the first version
+
+These proofs are without live writes, with pin limits of 16 and pins in the primary index, at scale 0.002, in KB. Old pages have `history_start_probability` 0.8 and `next_page_probability` 0.6, and liked pages the `mix` of `liked-pages.json`.
+
+| Proof | All feeds: mean | p99 | Old pages, mean | Liked pages, mean |
+|---|--:|--:|--:|--:|
+| Compact | 5.4 | 32 | 8.8 | 16.2 |
+| For a client of the first version (`-compact=false -pack=false`) | 12.2 | 54 | 21.4 | 28.2 |
+
+    go test ./internal/verify/query -run none -bench 'Feed/with_primary$/verify' -workload FILE -scale 0.002
+
+A compact proof takes the replica no longer to build, and the client about a tenth less time to verify.

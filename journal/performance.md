@@ -414,3 +414,18 @@ These loads exceed the capacity. Each is one run of 40 to 300 s, with 2,500 feed
 | 20,000 writes/s, `old-pages.json` at scale 20 | 11,700 | 4.7 to 5.3 | 4.0 s |
 | 20,000 writes/s, `many-quotes.json` at scale 20 | 9,800 | 5.7 to 7.0 | 3.8 s |
 | 10,000 writes/s and 1,250 feeds/s with 20 B a document | 6,500 | 13 to 15 | 88 ms |
+
+## GroveDB
+
+GroveDB 7.1.0 is in Rust, and its driver is not in this repository. It ran beside `cc41a0b` on the same documents and feeds, in three alternating
+rounds on one core of a busy machine.
+
+| System, layout | Proof bytes: median, mean, p99 | Prove, ms | Verify, ms | Likes/s |
+|---|--:|--:|--:|--:|
+| proofjoin `cc41a0b`, bundled schema | 9,699, 11,298, 24,127 | 0.05-0.06 | 0.16-0.17 | 17,000-22,600 |
+| GroveDB, references in the page | 12,542, 12,459, 14,236 | 3.6-4.9 | 0.48-0.61 | 1,840-2,110 |
+| GroveDB, counter in the page | 95,974, 95,746, 108,338 | 10.0-13.1 | 1.76-1.84 | 2,090-2,580 |
+
+With compact proofs, the same schema has a median of 5,016 bytes on those feeds, and a p99 of 13,040. GroveDB read through a warm RocksDB and wrote a log, while proofjoin ran in memory without checkpoints. GroveDB had shorter keys, did not
+authorize likes, and its verification excludes the join. Its references are like pins without a limit, which the application rewrites: one edit of the
+most referenced profile took 50,418 rewrites and 7.1 s.
