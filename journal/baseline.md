@@ -242,7 +242,20 @@ The intervals of the overload, each for runs 1; 2; 3:
 ## Three sizes
 
 Commit 8327606e, on an idle AMD EPYC guest, with 65 B a document. The three loads ran at once. Each size then had two runs of 26 s of warm-up and 20 s, at 2,500 feeds/s and 20,000 writes/s, and each ended with `kill -9`.
-[storage.md](../docs/storage.md#three-sizes) has the command and the other rows. No read failed. The sizes with the least memory were not run.
+They end before the cleaner's steady state. No read failed. The sizes with the least memory were not run.
+
+    SCALE=S MEMORY=M REPLICA_CPUS=0-7 GENERATOR_CPUS=8-31 STOP_SIGNAL=KILL INTERVAL=15 benchmarks/disk.sh DIRECTORY \
+        --samples 0 --read-rate 2500 --write-rate 20000 --warm-up 26s --duration 20s --run N
+
+| Documents | 20 million | 40 million | 100 million |
+|---|--:|--:|--:|
+| S; M | 0.01; 1239MiB | 0.02; 2478MiB | 0.05; 6195MiB |
+| Bulk load: s; CPU s | 45; 206 | 68; 343 | 160; 834 |
+| Disk after the load, GB | 4.7 | 9.5 | 23.7 |
+| Writes/s | **17,335; 17,302** | 19,948; 19,889 | 19,952; 19,977 |
+| Read p99, ms | 20; 16 | 10; 15 | 17; 15 |
+| Disk reads a write, feeds included | 3.7; 4.3 | 2.3; 2.7 | 1.9; 2.1 |
+| From a start after `kill -9` until `/ready`, with no load meanwhile, s | 3 | 3 | 5 |
 
 | Runs 1; 2 | 20 million | 40 million | 100 million |
 |---|--:|--:|--:|
