@@ -78,7 +78,7 @@ its freshness bound would not be those of the caller.
 
 ## Timed again, with 10 million documents
 
-`docs/operations.md` has the commands. The SDK calls ran against one replica on the same 3 vCPUs, and are medians of 1 to 51 calls, in ms.
+[The next section](#the-commands) has the commands. The SDK calls ran against one replica on the same 3 vCPUs, and are medians of 1 to 51 calls, in ms.
 
 | Call | Go: 43,000 documents | 10.4 million | TypeScript: 43,000 | 10.4 million |
 |---|--:|--:|--:|--:|
@@ -97,3 +97,28 @@ its freshness bound would not be those of the caller.
 The Go process peaked at 75 MiB and Node at 145 MiB, on the small state. No call depends on the size of the state by more than a factor of 3.
 
 The worst gap was the last row. TypeScript stays on a verified root by default, so it polled the same root for 5 s. The waits for a deletion and for a schema change now ask for the newest one, and that call takes 725 ms.
+
+## The commands
+
+One run each on `workloads/social.json` at the scales 0.01 and 2. The command and one replica shared 3 pinned vCPUs of a 32-vCPU AMD EPYC KVM guest, with all files in tmpfs.
+`import` ran on an Intel Xeon, with its files on disk. The other rows are with the page store, and so are the peaks of the second table.
+
+| Command | 43,000 documents | 10.4 million documents | Peak memory of the command, at 10.4 million |
+|---|--:|--:|--:|
+| `status`, `account`, `put`, `update`, `delete`, `feed`, `query` of 1,000 rows with a join, `schema show`, `member add` and `remove` | Under 0.4 s | Under 0.4 s | 26 MiB |
+| `account delete` of a busy user | 0.5 s | 0.6 s | 22 MiB |
+| `changes`, which printed 31,000 | 1.4 s | 1.6 s | 36 MiB |
+| `export`, which wrote 6 MB and 1.4 GB | 0.4 s | 39 s | 40 MiB |
+| `import` of that file | 1.4 s | 4 minutes for the first half, with `memory` of 2 GiB | 125 MiB |
+| `backup`, which wrote 12 MB and 2.5 GB | 0.3 s | 21 s | 101 MiB |
+| `restore`, without its wait for the expiry of writes | 0.2 s | 10 s | 116 MiB |
+| `check` | 0.5 s | 50 s | 537 MiB |
+| `cluster init --workload` | 0.3 s | 34 s | 829 MiB |
+| `cluster init --import` | 0.6 s | 113 s | 561 MiB |
+| `cluster init --backup` | 0.5 s | 56 s | 533 MiB |
+
+| Commands | Allow this much memory | Peak at 10.4 million, with `GOMAXPROCS=32` |
+|---|---|--:|
+| `cluster init`, `cluster load`, `check` | 512 MiB, plus 100 MiB for each core, plus 32 bytes for each document. They sort on disk, beside the state. `GOMAXPROCS` limits the cores. | 2,367 MiB for `cluster init --workload`, 544 MiB for `check` |
+| `backup`, `restore` | 128 MiB, plus 32 MiB for each core | 135 and 616 MiB |
+| `import`, `export` and the other client commands | 160 MiB whatever the size of the state, and more for a query whose response has tens of MB | |

@@ -1,6 +1,6 @@
 # Running on many machines
 
-`docs/fleet.md` has the final figures, and the last section the runs behind them. The reports of the earlier runs, and the page that described them, are in commit 941d7b3. Every step below is one run on rented guests, so differences of less than a factor of 2
+`docs/fleet.md` has the final figures, and the last two sections the runs behind them. The reports of the earlier runs, and the page that described them, are in commit 941d7b3. Every step below is one run on rented guests, so differences of less than a factor of 2
 mean little.
 
 ## A brief overload became a permanent one

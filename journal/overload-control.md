@@ -177,3 +177,9 @@ These were rejected by reasoning, not built. What the measurements added:
   915 MiB. The prover now checks the sizes in the parent pages before each read: 534 MiB. The rest was the heap's limit, which did not leave room for the mappings: 450 MiB.
 - With those 128 connections from disk, on 3 vCPUs, only three large queries were answered in about 25 s, because the first attempts of new ones always go first. Smaller calls did not fail.
 - The kernel buffered megabytes for each client that did not read. `TCP_NOTSENT_LOWAT` limits that to about 128 KiB.
+
+## Figures with the page store
+
+| Load | Result | Command |
+|---|---|---|
+| Three times the capacity of a one-core replica, on 1,000 and 4,000 connections | 88 to 97% and 88 to 115% of the capacity, with a mean latency of 13 to 14 and 28 to 48 ms | `go test ./tests/operations -run NONE -bench Overload`, three runs of 57db603 or earlier on 3 vCPUs |
