@@ -10,8 +10,8 @@
 
 | Three replacements in each run | Longest time to a receipt |
 |---|--:|
-| Before, two runs | 2.6 to 3.6 s |
-| After, one run | 2.5 to 2.95 s |
+| Before, two runs | 2.6 to 3.6 s; three of six above 3 s |
+| After, three runs | 2.5 to 3.2 s; two of nine above 3 s |
 | Before, two runs with 14 replicas on 3 busy vCPUs | 2.9 to 5.6 s |
 | After, beside those | 3.2 to 4.4 s |
 
