@@ -25,6 +25,20 @@ The first two only make the third rare. No estimate has to be exact.
 | Lend the log's reserve to a replica without a state | Its state sync spent it |
 | Reopen only consensus when space returns | It would spare the reads of the restart. Every stage of the pipeline holds the node, so it was not built. That restart no longer pauses for a second first |
 
+## After the disk is freed
+
+A replica runs from memory while its checkpoints fail. The overdue checkpoint must fit beside all that it replaces, which a replay with smaller checkpoints need not. So the replica restarts if both hold:
+
+- The free and the unlisted bytes suffice to clean the last checkpoint. After a replay that made no checkpoint, they must have grown by that much.
+- The latest state fits: its garbage exceeds its unsaved leaves, at the compression that earlier leaves had.
+
+| Option | Result |
+|---|---|
+| A failed checkpoint deletes what it wrote | The next attempt is at least as large, and evicted leaves have no other copy. Not built |
+| Stop execution at the first failed checkpoint | The overdue checkpoint stays small, but a disk that is full for a moment stops writes, and a follower's roots age. Not built |
+| Count all unlisted bytes as a gain | A disk that is too small for its insertions would restart for nothing. Not built |
+| Only the restart | My first version. With 172 MB of state, 98 MB of overwrites and 34 MB freed, the replay passed all blocks before it [could checkpoint](bugs/freed-disk-never-resumed-writes.md), and writes stopped |
+
 ## Measurements
 
 One voter on a tmpfs, with batches of overwrites of random documents, each with a timeout of 6 s. One run each, on a loaded machine. "Before" is 9e84cc87.

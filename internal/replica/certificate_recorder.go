@@ -44,6 +44,10 @@ func openCertificateRecorder(path string, logger *slog.Logger) (*certificateReco
 	c := &certificateRecorder{file: file, logger: logger, recovered: recovered, pending: make(chan *certificate.Certificate, checkpoint.CertificateSlotCount)}
 	c.commits = make(chan struct{}, 1)
 	c.highest.Store(recovered[c.getRecoveredHeight()])
+	// A replay can checkpoint only below durableHeight, and on a nearly full disk must do so from its first blocks on.
+	if len(recovered) > 0 && file.Sync() == nil {
+		c.durableHeight.Store(c.getRecoveredHeight())
+	}
 	return c, nil
 }
 

@@ -129,7 +129,7 @@ func (c *checkpointer) run(ctx context.Context) error {
 			// The previous checkpoint and the log are intact, so the replica goes on from memory.
 			r.logger.Error("checkpoint failed", "error", err)
 			c.diskFault.Store(&err)
-			if failureCount++; failureCount >= maxFullDiskAttemptCount && c.pipeline.estimateRestartGain() >= minGainBytes {
+			if failureCount++; c.pipeline.estimateRestartGain() >= minGainBytes && failureCount >= maxFullDiskAttemptCount {
 				return fmt.Errorf("%w; %w", err, errHasRoom)
 			}
 			sleep(ctx, recoveryDelay)

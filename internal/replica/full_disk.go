@@ -37,6 +37,10 @@ type spaceReclaimer struct {
 	isRecovering bool
 	// garbageBytes is store.Store.EstimateReclaim for the last checkpoint, and stuckBytes the part that a restart has failed to free.
 	garbageBytes, stuckBytes atomic.Int64
+	// workingBytes is the free space that cleaning the last checkpoint needs.
+	workingBytes atomic.Int64
+	// failedRoomBytes is the free space with which a restart has replayed from the last checkpoint and has made no later one, or 0.
+	failedRoomBytes atomic.Int64
 	// checkpointIndex is the log's index of the last checkpoint.
 	checkpointIndex atomic.Uint64
 	// logFault is the error that has stopped consensus, while the replica waits for space.
@@ -48,6 +52,8 @@ func (s *spaceReclaimer) recordCheckpoint(opened *store.Store, position consensu
 	garbageBytes, workingBytes := opened.EstimateReclaim()
 	s.garbageBytes.Store(garbageBytes)
 	s.stuckBytes.Store(min(s.stuckBytes.Load(), garbageBytes))
+	s.workingBytes.Store(workingBytes)
+	s.failedRoomBytes.Store(0)
 	s.checkpointIndex.Store(position.Index)
 	reservedBytes := s.stateReserve.getBytes()
 	s.stateReserve.resize(min(garbageBytes, workingBytes, max(reservedBytes, reservedBytes/2+opened.MeasureFreeSpace()/2)))
@@ -84,6 +90,9 @@ func (r *Replica) openStoreWithRoom(ctx context.Context) (*openedStore, error) {
 		}
 	}
 	s.recordCheckpoint(opened.Store, opened.metadata.Position)
+	if s.isRecovering {
+		s.failedRoomBytes.Store(opened.MeasureFreeSpace())
+	}
 	return opened, nil
 }
 
@@ -144,11 +153,24 @@ func (r *Replica) runConsensus(ctx context.Context, node *consensus.Node) error 
 
 // estimateRestartGain returns the space that a restart frees on the state's disk, or 0 unless that is the full one.
 func (p *pipeline) estimateRestartGain() int64 {
-	if p.store.MeasureFreeSpace() >= minRoomBytes {
+	freeBytes := p.store.MeasureFreeSpace()
+	if freeBytes >= minRoomBytes {
 		return 0
 	}
 	s := &p.replica.reclaimer
-	return p.store.MeasureRemovedBytes() + s.garbageBytes.Load() - s.stuckBytes.Load()
+	gainBytes := p.store.MeasureRemovedBytes() + s.garbageBytes.Load() - s.stuckBytes.Load()
+	if unlistedBytes, replayGainBytes := p.store.EstimateReplay(); s.updateReplayRoom(freeBytes + unlistedBytes) {
+		gainBytes = max(gainBytes, replayGainBytes)
+	}
+	return gainBytes
+}
+
+// updateReplayRoom reports whether a replay that starts with roomBytes of free space can checkpoint and clean. After one that could
+// not, only space that has been freed since counts.
+func (s *spaceReclaimer) updateReplayRoom(roomBytes int64) (isEnough bool) {
+	failedBytes := s.failedRoomBytes.Load()
+	s.failedRoomBytes.CompareAndSwap(failedBytes, min(failedBytes, roomBytes))
+	return roomBytes-failedBytes >= s.workingBytes.Load()
 }
 
 // listDiskFaults returns the errors of a full disk that impair the replica.

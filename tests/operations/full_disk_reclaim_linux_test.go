@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -53,6 +54,14 @@ func (d smallDisk) fill() {
 }
 
 func (d smallDisk) empty() { requireNoError(d.t, os.Remove(filepath.Join(d.directory, "filler"))) }
+
+// free shortens the file that fill has written by byteCount.
+func (d smallDisk) free(byteCount int64) {
+	path := filepath.Join(d.directory, "filler")
+	info, err := os.Stat(path)
+	requireNoError(d.t, err)
+	requireNoError(d.t, os.Truncate(path, info.Size()-byteCount))
+}
 
 func (d smallDisk) waitForLogReserve() {
 	const minBytes = 512 << 10
@@ -121,6 +130,44 @@ func TestReplicaFreesItsGarbageOnADiskThatOthersHaveFilled(t *testing.T) {
 	disk.fill()
 	f.putLargeProfiles(profileCount, 5*largeProfilesPerWrite, 1)
 	waitForCheckpoint()
+}
+
+// The overwrites on the full disk take 17 MB, and 12 MB come free. Only a replay with smaller checkpoints fits.
+func TestCheckpointsResumeOnceLessIsFreedThanIsUnsaved(t *testing.T) {
+	t.Parallel()
+	const profileCount = 2000
+	f, disk := startOnSmallDisk(t, cluster.InitOptions{Replicas: 1}, 128<<20)
+	f.putLargeProfiles(0, profileCount, 1)
+	requireNoError(t, f.Replicas[0].Stop()) // That makes a checkpoint without garbage.
+	f.moveLogOff(disk)
+	disk.fill()
+	f.putLargeProfiles(0, profileCount, 1)
+	checkpointHeight := f.waitForStatus(0, "reports the full disk", isFullDiskReported).CheckpointHeight
+	disk.free(12 << 20)
+	f.waitForStatus(0, "has a later checkpoint", func(status api.Status) bool { return status.CheckpointHeight > checkpointHeight })
+	f.putLargeProfiles(0, largeProfilesPerWrite, 1)
+}
+
+// The insertions on the full disk take 17 MB, which no replay fits into the 12 MB that come free.
+func TestReplicaDoesNotRestartOnADiskThatIsTooSmall(t *testing.T) {
+	t.Parallel()
+	f, disk := startOnSmallDisk(t, cluster.InitOptions{Replicas: 1}, 64<<20)
+	f.moveLogOff(disk)
+	disk.fill()
+	f.putLargeProfiles(0, 2000, 1)
+	disk.free(12 << 20)
+	countLogLines := func(message string) int {
+		content, err := os.ReadFile(filepath.Join(f.Replicas[0].Directory, cluster.LogFileName))
+		requireNoError(t, err)
+		return strings.Count(string(content), message)
+	}
+	expectedCount := countLogLines("checkpoint failed") + 5
+	f.waitForStatus(0, "has failed five more checkpoints", func(api.Status) bool { return countLogLines("checkpoint failed") >= expectedCount })
+	if restartCount := countLogLines("replica restarts"); restartCount != 0 {
+		t.Errorf("the replica restarted %d times, expected 0", restartCount)
+	}
+	disk.empty()
+	f.waitForStatus(0, "has a checkpoint of the last write", func(status api.Status) bool { return status.CheckpointHeight >= f.session.Height() })
 }
 
 func TestReplicaCompactsItsLogOnADiskThatOthersHaveFilled(t *testing.T) {

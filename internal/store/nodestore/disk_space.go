@@ -62,6 +62,14 @@ func (s *Store) EstimateReclaim() (garbageBytes, workingBytes int64) {
 	return garbageBytes, minSegmentCount*(s.segments.GetSegmentBytes()+parityBytes) + s.measureIndexBytes()
 }
 
+// EstimateReplay describes a replay of the commits since the last checkpoint, in a store that is opened again. Its checkpoints are
+// smaller than the one that is due now, and the cleaner frees between them what they replace. It starts with unlistedBytes more
+// free space than now, and can end with gainBytes more, which is negative if the latest snapshot needs more than the files have.
+func (s *Store) EstimateReplay() (unlistedBytes, gainBytes int64) {
+	garbageBytes, _ := s.EstimateReclaim()
+	return s.segments.MeasureUnlisted(), s.MeasureRemovedBytes() + garbageBytes - s.space.estimateUnsavedRecords()
+}
+
 // measureIndexBytes returns the size of the last checkpoint's partitions with their parity, which bounds that of a whole new index.
 func (s *Store) measureIndexBytes() (byteCount int64) {
 	for _, tree := range s.saved.Load().Trees {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
+	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
 const smallDiskValueCount, smallDiskValueBytes, smallDiskSegmentBytes = 2000, 10_000, 256 << 10
@@ -54,6 +55,45 @@ func TestReclaimSpaceFreesGarbageWithRoomForThreeSegments(t *testing.T) {
 		t.Errorf("the store has root %x and metadata %q, expected those from before", store.Latest().Root(), store.Metadata())
 	}
 	checkDisk(t, store)
+}
+
+func TestEstimateReplayCountsUnlistedAndCompressedBytes(t *testing.T) {
+	const valueBytes = smallDiskValueCount * smallDiskValueBytes
+	options := engine.Options{FS: vfs.NewMem(), SegmentBytes: smallDiskSegmentBytes}
+	store := reopenStore(t, openRandomValues(t, options, smallDiskValueCount, smallDiskValueBytes), options)
+	stopWorkers(store)
+	if unlistedBytes, _ := store.EstimateReplay(); unlistedBytes != 0 {
+		t.Errorf("unlistedBytes is %d after Open, expected 0", unlistedBytes)
+	}
+	putRandomValues(t, store, 2*smallDiskValueCount, smallDiskValueBytes, func(number int) bool { return number >= smallDiskValueCount })
+	if _, gainBytes := store.EstimateReplay(); gainBytes > -valueBytes*3/4 {
+		t.Errorf("gainBytes is %d after insertions, expected about %d", gainBytes, -valueBytes)
+	}
+	requireNoError(t, evictLeaves(t.Context(), store, 0))
+	if unlistedBytes, _ := store.EstimateReplay(); unlistedBytes < valueBytes*3/4 {
+		t.Errorf("unlistedBytes is %d after their eviction, expected about %d", unlistedBytes, valueBytes)
+	}
+	requireNoError(t, store.Checkpoint(store.Latest(), nil))
+	if unlistedBytes, _ := store.EstimateReplay(); unlistedBytes != 0 {
+		t.Errorf("unlistedBytes is %d after a checkpoint, expected 0", unlistedBytes)
+	}
+
+	store = reopenStore(t, store, options)
+	stopWorkers(store)
+	putZeros := func(first, count int) {
+		batch := store.NewBatch()
+		for number := first; number < first+count; number++ {
+			batch.Tree("tree", trie.Plain).Put(getNumberKey(number), trie.NewValue(make([]byte, smallDiskValueBytes)))
+		}
+		_, err := batch.Commit()
+		requireNoError(t, err)
+	}
+	putZeros(0, 100)
+	requireNoError(t, evictLeaves(t.Context(), store, 0))
+	putZeros(100, smallDiskValueCount-100)
+	if _, gainBytes := store.EstimateReplay(); gainBytes < valueBytes*3/4 {
+		t.Errorf("gainBytes is %d after overwrites with zeros, expected about %d", gainBytes, valueBytes)
+	}
 }
 
 // TestPurgeWaitsForItsRemovedSegments copies the whole state with a fifth of its size free. Only snapshots that retain needed space expire.

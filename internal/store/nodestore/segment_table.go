@@ -24,6 +24,8 @@ type segmentTable struct {
 	mutex sync.Mutex
 	// usages is indexed by segment number.
 	usages []segmentUsage
+	// savedLeafBytes has left unsavedBytes since Open, for records of savedRecordBytes.
+	savedLeafBytes, savedRecordBytes int64
 }
 
 type segmentUsage struct {
@@ -108,11 +110,22 @@ func getUnsavedBytes(stub *node.Stub) int64 {
 
 // moveRecord counts target instead of the present location of stub.
 func (t *segmentTable) moveRecord(stub *node.Stub, target segment.Location, version uint32) {
-	t.unsavedBytes.Add(-getUnsavedBytes(stub))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if leafBytes := getUnsavedBytes(stub); leafBytes != 0 {
+		t.unsavedBytes.Add(-leafBytes)
+		t.savedLeafBytes += leafBytes
+		t.savedRecordBytes += int64(target.GetLength())
+	}
 	t.addLocked(stub.GetLocation(), -1, version)
 	t.addLocked(target, 1, version)
+}
+
+// estimateUnsavedRecords returns unsavedBytes after the compression that the earlier leaves had.
+func (t *segmentTable) estimateUnsavedRecords() int64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return int64(float64(t.unsavedBytes.Load()) * float64(t.savedRecordBytes+1) / float64(t.savedLeafBytes+1))
 }
 
 // getIndexBytes returns the size of stub and of one inner node, since an index has as many of both, less one.

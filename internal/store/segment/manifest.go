@@ -179,6 +179,7 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 		}
 		s.mutex.Unlock()
 		manifest := binary.AppendUvarint([]byte{s.format.getVersion()}, uint64(len(listed)))
+		var listedBytes int64
 		for _, next := range listed {
 			if length := next.listableBytes.Load(); length > next.syncedBytes {
 				if err := next.syncWrites(); err != nil {
@@ -190,10 +191,12 @@ func (s *Set) Commit(state []byte, removed []uint32) error {
 			}
 			manifest = binary.AppendUvarint(binary.AppendUvarint(manifest, uint64(next.number)), uint64(next.syncedBytes))
 			manifest = binary.BigEndian.AppendUint64(manifest, next.tags.Load())
+			listedBytes += next.syncedBytes
 		}
 		if err := s.replaceManifest(appendFrame(nil, append(manifest, state...))); err != nil {
 			return err
 		}
+		s.listedBytes.Store(listedBytes)
 		s.mutex.Lock()
 		s.committed, s.state = listed, state
 		for _, next := range unlisted {

@@ -45,6 +45,8 @@ type Set struct {
 	readCount               atomic.Int64
 	getQueue                func() (*readQueue, error)
 	hasQueue                atomic.Bool
+	// listedBytes is the sum of the lengths in the manifest.
+	listedBytes atomic.Int64
 
 	// closeMutex is held for reading during each use of a file, and guards isClosed, as does mutex.
 	closeMutex sync.RWMutex
@@ -163,6 +165,7 @@ func (s *Set) recoverFiles(allowsTruncated bool) error {
 		s.diskBytes.Add(entry.length)
 	}
 	s.state = state
+	s.listedBytes.Store(s.diskBytes.Load())
 	// The manifest must be durable before any file of the previous one is removed.
 	if err := s.syncDirectory(s.directory); err != nil {
 		return err
@@ -287,6 +290,10 @@ func (s *Set) MeasureRemoved(retentions []*Retention) (byteCount int64) {
 func (s *Set) MeasureAllRemoved() int64 {
 	return s.MeasureRemoved([]*Retention{{files: slices.DeleteFunc(slices.Clone(*s.files.Load()), func(f *file) bool { return f == nil })}})
 }
+
+// MeasureUnlisted returns the size of all that the manifest does not list, which Close and Open free: the removed segments, and
+// the writes since the last commit.
+func (s *Set) MeasureUnlisted() int64 { return s.diskBytes.Load() - s.listedBytes.Load() }
 
 // Release ends the reads of a segment that a commit has removed. Its space and number become free once
 // no call of Retain holds it.
