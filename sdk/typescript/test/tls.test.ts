@@ -5,7 +5,8 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, request } from "node:https";
 import { type AddressInfo, connect, createServer as createTcpServer, type Socket } from "node:net";
-import { after, afterEach, test } from "node:test";
+import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { buildSync } from "esbuild";
 import { launchChromium } from "./processes.js";
@@ -18,6 +19,20 @@ afterEach(() => {
   for (const replica of replicas) replica.kill("SIGCONT");
 });
 const ARGUMENTS = `${JSON.stringify(manifest)}, ${JSON.stringify(adminKeyText)}`;
+
+async function waitUntilListening(endpoint: string): Promise<void> {
+  for (let isListening = false; !isListening;) {
+    const socket = connect(Number(new URL(endpoint).port), "127.0.0.1");
+    isListening = await once(socket, "connect").then(
+      () => true,
+      () => false,
+    );
+    socket.destroy();
+    await sleep(50);
+  }
+}
+
+before(() => Promise.all((manifest.endpoints ?? []).map(waitUntilListening)), { timeout: 120_000 });
 
 test("Node leaves a paused replica", async (context) => {
   const script = `

@@ -29,9 +29,12 @@ export async function runScenario(manifest: ClusterManifest, keyText: string, pa
 export async function countWaits(manifest: ClusterManifest, endpoint: string, expectedCount: number): Promise<number> {
   let [waitCount, readCount] = [0, 0];
   const countRequests = (url: string, init: RequestInit) => {
-    if (url.includes("/v1/wait")) waitCount++;
     if (url.includes("/v1/query")) readCount++;
-    return fetch(url, init).finally(() => url.includes("/v1/wait") && waitCount--);
+    if (!url.includes("/v1/wait")) return fetch(url, init);
+    // A replica that has just started or resumed can end a wait early, so the client gets no response.
+    waitCount++;
+    fetch(url, init).catch(() => undefined);
+    return new Promise<never>(() => undefined);
   };
   const client = new Client(manifest, { endpoints: [endpoint], fetch: countRequests, timeoutMs: 30_000, maxWaitMs: 30_000 });
   const query = from("profiles").where("owner", "eq", "nobody").build<Row>();
