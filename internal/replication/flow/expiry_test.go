@@ -60,6 +60,19 @@ func TestExpiredWritesOfBurstsCauseNoRefusal(t *testing.T) {
 	}
 }
 
+// Each block has room for the writes that expire before it.
+func TestExpiredWritesBelowTheCapacityStartNoOverload(t *testing.T) {
+	d := newQueueDriver()
+	for round := range 50 {
+		for _, name := range listNames(fmt.Sprint(round), 20) {
+			d.addCall(30*ms, name)
+		}
+		if d.takeAfter(testInterval, 100); d.isOverloaded {
+			t.Fatalf("block %d has started an overload at a fifth of the capacity, expected none", round)
+		}
+	}
+}
+
 func TestCallsWithShortTimeoutsKeepMostOfTheCapacityInAnOverload(t *testing.T) {
 	for timeout, minShare := range map[time.Duration]float64{500 * ms: 0.5, 750 * ms: 0.75, time.Second: 0.8} {
 		for _, load := range []float64{1.2, 3} {

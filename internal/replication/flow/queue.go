@@ -150,7 +150,7 @@ type termState struct {
 	byteCount  int
 	// allowance is that of all queued entries. sharedWork omits those with a backlog, which delay no other write.
 	allowance, sharedWork work.Units
-	// droppedWork is the allowances that removeLate has counted since the last overload, or since a block took all of sharedWork.
+	// droppedWork is the allowances that removeLate has counted since the last overload, and for which no block has had room.
 	droppedWork work.Units
 	// proposedOffset is the highest backlogOffset that has been proposed.
 	lastArrivalNumber, proposedOffset int64
@@ -394,7 +394,7 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		limit.Forecast = Forecast{} // The calls of an outage need all the time that they have left.
 	}
 	q.checkDroppedWork(now)
-	droppedWork := q.droppedWork
+	offeredWork := q.sharedWork + q.droppedWork
 	block := q.startBlock(now)
 	if mayTakeAll && !slices.ContainsFunc(q.byPriority, q.mayOvertake) {
 		batch, refusals = q.takeAll(now, block, limit.Forecast)
@@ -406,8 +406,8 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 	if q.recovery.outage > 0 {
 		q.recovery.addBlock(now, work.Sum(batch.Allowances), q.sharedWork, q.getLongestWait(now))
 	}
-	if q.sharedWork == 0 && q.droppedWork == droppedWork {
-		q.droppedWork = 0
+	if q.sharedWork == 0 { // The rest of the block would have taken dropped writes.
+		q.droppedWork = min(q.droppedWork, offeredWork-min(offeredWork, limit.Work))
 	}
 	if len(block.accountHashes) > 0 {
 		q.unexecuted = append(q.unexecuted, block)
