@@ -229,6 +229,20 @@ func TestFreeOperationsChangeNoCounter(t *testing.T) {
 	f.expectBlockStatuses([]*write.Signed{f.signWrite("ann", put), f.signWrite("ann", put)}, write.Applied, write.RateQuotaExceeded)
 }
 
+// Blocks follow each other sooner under a backlog.
+func TestKnownIssueFreeOperationsGrowWithTheRateOfBlocks(t *testing.T) {
+	t.Parallel()
+	f := newQuotaFixture(t, `"max_operations": 1, "period_seconds": 31622400, "free_per_block": 1`, state.Options{})
+	start, put := f.timestamp, f.newSizedPut("a", "ann", 30)
+	for range 20 {
+		f.timestamp += (time.Millisecond - blockInterval).Microseconds()
+		f.expectStatus(write.Applied, "ann", put)
+	}
+	if elapsed := time.Duration(f.timestamp-start) * time.Microsecond; elapsed > 100*time.Millisecond {
+		t.Errorf("the blocks span %v, expected at most one default interval", elapsed)
+	}
+}
+
 func TestQuotaIsPrivateAndNeedsRulesVersion4(t *testing.T) {
 	t.Parallel()
 	f := newQuotaFixture(t, "", state.Options{})
