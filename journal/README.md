@@ -58,6 +58,8 @@ A title in *italics* is of a design that a later one has replaced.
 - [The commit stage: its wall time and its page walks](commit-overlap.md)
 - [Where the memory goes, and a loan to the cache that was removed](memory-loan.md)
 - [The cleaner's back pressure](cleaner-back-pressure.md)
+- [Space on a nearly full disk](disk-space.md)
+- [When an evicted leaf is free](evicted-leaves.md)
 
 ## Execution and schemas
 
