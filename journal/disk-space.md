@@ -52,3 +52,16 @@ One voter on a tmpfs, with batches of overwrites of random documents, each with 
 
 The last row is a cost. The former version ran without checkpoints until its cache was full of unsaved leaves, and could not have continued after that (from the code).
 A restart freed 23 MB there in 0.7 to 0.9 s. One for 700 GB would free a 32nd of that, and take minutes (calculated).
+
+These runs have one voter unless stated, documents of 8 KB, writes of 100 overwrites, and the log on another disk. One run each, on four busy cores. No write failed in any, and the longest pause was 4 s.
+
+| State; disk, MB | Load | Without the replay's gain | With it |
+|---|---|---|---|
+| 172; 240 | Full for 120 writes, of 70 s | Stopped in 3 runs of 3 | 474 writes, 2 restarts |
+| 172; 206 | The same, of 120 s | | Over 400 writes, **18 restarts** |
+| 86; 129, four voters | Full for 70 writes, of 80 s | | 371 writes, 6 restarts each |
+| 86; 107 | Edits of one field for 70 s, and no other program | Stopped after 113 writes | 320 writes, **19 restarts** |
+| 52; 57 | Full for 60 writes, of 60 s | | 408 writes from memory, no restart and no checkpoint: 5 MB is too little to clean |
+
+The many restarts remain open. Commits wait for the cleaner only during a pass, so they fill a small room while it waits for a checkpoint. Each of those restarts advances the checkpoint.
+A wait between passes must not keep back the block whose certificate that checkpoint needs, and was not built.
