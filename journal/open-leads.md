@@ -33,3 +33,4 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 | Replication | |
 | Flow control | A write that the leader drops as late returns no credit to its gate, so a flood of calls with tiny timeouts may keep a gate nearly closed after an overload; that is reasoned, not run. The model's cost of a hedge comes from one profile. No test has an uncertified checkpoint whose certificate lies beyond the log, beside `--lost-voters` |
 | Clients | With one or two endpoints, a large write without a receipt is uploaded again about every 400 ms in the last quarter of its timeout. When a blocked HTTP/2 connection is closed, each of its waiting requests dials, which took about 40 TLS handshakes in a test. A request that a flood holds for 2 s closes all idle connections, which a replica at `max_connections` may not let the client reopen |
+| Tests | `TestHAProxyKeepsConnectionsForOthersBesideABusyClient` failed once in about 40 runs of its package on busy cores, at 022d432d0, and its output was not kept. 132 runs of that test alone then passed |
