@@ -1,11 +1,13 @@
 package configfile
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 )
 
 // SyncDirectory makes the creations and renames in directory durable. Windows has no such call.
@@ -21,18 +23,23 @@ func SyncDirectory(directory string) error {
 	return file.Sync()
 }
 
-// CreateDirectory is an os.MkdirAll that makes the name of each directory that it creates durable.
+// CreateDirectory is an os.MkdirAll that makes the name of each directory that it creates durable, unless its parent is unreadable.
+// It does not clean path, which would make "" or "absent/../name" succeed without existing afterwards.
 func CreateDirectory(path string, mode fs.FileMode) error {
-	path = filepath.Clean(path)
-	parent := filepath.Dir(path)
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || parent == path {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == "" {
 		return os.MkdirAll(path, mode) // It reports a path that is no directory.
 	}
-	if err := CreateDirectory(parent, mode); err != nil {
-		return err
+	parent, _ := filepath.Split(strings.TrimRight(path, "/"+string(filepath.Separator)))
+	if parent = cmp.Or(parent, "."); len(parent) < len(path) {
+		if err := CreateDirectory(parent, mode); err != nil {
+			return err
+		}
 	}
 	if err := os.MkdirAll(path, mode); err != nil {
 		return err
 	}
-	return SyncDirectory(parent)
+	if err := SyncDirectory(parent); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
 }
