@@ -12,7 +12,20 @@ Each case was to be shown on real processes, with data larger than memory and wi
 | [31 of 60 voters under a read overload](pace.md) | Half of their write rate | Met for writes at half of the capacity. **37 to 45%** with writes overloaded too |
 | [A crash at 95% of the capacity](outage-backlog.md#on-disk-with-compared-answers) | Failures end within 10 s | **7 of 8 runs** on disk with compared answers, at 80 to 96%. In the other, 63 more calls failed from 14 to 15.6 s |
 | A crash at half | No failed call | Met in 4 runs on disk with compared answers. The model fails 2 of 30 seeds with cheaper writes, a cold cache and an outage of 7 s |
-| An hour of mixed overload with faults | The documented bounds | **Not shown**; see below |
+| An hour of mixed overload with faults | The documented bounds | Met for an overload of writes. **Not shown** for reads; see below |
 
-Four voters of 664d71fe ran for 50 minutes in 512 MiB each, with 4 million documents, exports, and a kill, a pause or an emptied state every 110 s. They peaked at 441 MiB, 1,179 open files and 1,615 MiB of state, and all served at the end.
-But the generator shared their two vCPUs, and was itself the limit: it got under 150 feeds/s and 500 writes/s through. So that was no overload of the replicas, and it has to be repeated on separate cores.
+## The hour
+
+Four voters of c455f40d shared three vCPUs of a busy machine for an hour, with 512 MiB each and their data on disk. One generator on three other vCPUs offered 4,000 writes/s and 4,000 feeds/s, and an export ran for 40 s of every 140.
+A voter was killed, paused for 15 s or restarted without its state 31 times. The documents grew from 3.7 to 6.0 million, and all voters served at the end.
+
+| Highest of any voter, sampled every 15 s | Measured | Bound |
+|---|--:|--:|
+| Resident memory, at its peak | 455 MiB | 1,024 MiB |
+| Open files | 1,252 | 16,384 |
+| State, for each document at the end | 324 B | 371 B with parity, and twice that during an export |
+| Log | 455 MiB | The state's size |
+
+The writes were an overload: 605 a second succeeded, and one voter refused 7.8 million as the leader. But other programs left the generator about one core, so **only 16 feeds/s succeeded**, and that voter refused only 61,000 queries.
+So the replicas had no lasting overload of reads. For the same reason the generator's missed time limits, with up to 19 s without a new height, say nothing about the replicas. No replica logged an error.
+None of 171 compared answers was wrong and 4,829 were inconclusive; none of 906 writes that were read back was lost. An earlier run of 50 minutes, whose generator shared the voters' cores, had the same flaw.
