@@ -116,11 +116,11 @@ type Client struct {
 	expectedSchema *schema.Schema
 	plans          query.Cache
 	proofs         *proofcache.Cache
-	// isUplinkSuspect means that no large request with fingerprints has been answered since the last hedge of a large read.
-	isUplinkSuspect atomic.Bool
-	batcher         writeBatcher
-	batchLimit      batchLimit
-	sharedSessions  sharedSessionSet
+	// isUplinkProven means that a large request with fingerprints has been answered since the last hedge of a large read.
+	isUplinkProven atomic.Bool
+	batcher        writeBatcher
+	batchLimit     batchLimit
+	sharedSessions sharedSessionSet
 	// readTransit is the time.Duration of the last response that only a nonce exchange could prove fresh, or 0.
 	readTransit     atomic.Int64
 	clockTask       backgroundTask

@@ -131,9 +131,9 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 	var page proofcache.Key
 	var base *delta.Base
 	// The uplink may be too slow for the fingerprints, so the hedge of a large request has none, unless it is the call's first
-	// and the uplink has not failed to carry the last ones.
+	// and the uplink has carried the last ones.
 	var isLargeRequestPending bool
-	isUplinkSuspect := c.isUplinkSuspect.Load()
+	isUplinkProven := c.isUplinkProven.Load()
 	acceptsDelta := isCached
 	if request.Root.AcceptsCompact = isCached && !scope.omitsCompact; isCached {
 		page = proofcache.NewKey(request)
@@ -163,17 +163,17 @@ func (c *Client) read(ctx context.Context, scope readScope, request *api.QueryRe
 			attempt.page = &page
 		}
 		if isLargeRequestPending {
-			if isUplinkSuspect {
+			if !isUplinkProven {
 				attempt.base = nil
 			}
-			isUplinkSuspect = true
-			c.isUplinkSuspect.Store(true)
+			isUplinkProven = false
+			c.isUplinkProven.Store(false)
 		}
 		body := attempt.encodeRequest()
 		isLargeRequestPending = len(body) > failover.LargeBytes
 		return body, func(response *failover.Response) (err error) {
 			if attempt.base != nil && attempt.requestBytes > failover.LargeBytes {
-				c.isUplinkSuspect.Store(false)
+				c.isUplinkProven.Store(true)
 			}
 			result, err = attempt.verify(ctx, response)
 			lastAttempt, isLargeRequestPending = attempt, false

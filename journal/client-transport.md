@@ -36,7 +36,7 @@ One health column for all requests was rejected on paper. The leader sheds write
 - **A margin for "lost".** An attempt first counted as lost only when one that started 1 s later had been answered. With 300 workers and writes of 3 s, requests move in rounds, so that took a second round, and 11 calls failed. Any later start now suffices, once the attempt has been quiet for 1 s.
 - **A search that began with the first hedge after 4 s.** With a hedge delay of 1.8 s that was at 5.8 s, and the twelfth endpoint answered at the deadline. It now starts by the clock.
 - **The queue.** Newest first after 100 ms failed 255 calls of 320 workers. Either of two changes alone fixes that: waiting for a sixteenth of the timeout, or giving every 16th slot to the oldest.
-  The first keeps the order of arrival for a steady queue, and without the second 231 calls fail after a stall of 1 s. A steady queue of over 625 ms starved until the client could [tell a closed loop from an overload](bugs/long-queue-starved-reads.md).
+  The first keeps the order of arrival for a steady queue, and without the second 231 calls fail after a stall of 1 s. A steady queue of over 625 ms still starves; that needs a way to tell a closed loop from an overload. [One attempt](bugs/long-queue-starved-reads.md) was undone.
 
 ## Writes: one request or two
 

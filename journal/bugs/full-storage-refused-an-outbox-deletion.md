@@ -8,6 +8,6 @@
 
 **Fix.** If that save fails, it removes the entries, the last one first, and saves again. It still succeeds only once the head is durable.
 
-**Cost.** A `Delete` that fails can leave the last entries missing. `Flush` reports those as damaged.
+**Cost.** A `Delete` that fails can have removed the last entries, or all. `Flush` reports those as damaged. An independent test found that offline.md omitted this, which it now states.
 
 **Test.** `TestOutboxThatFillsTheStorageCanBeDeleted`.

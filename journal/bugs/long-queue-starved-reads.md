@@ -6,7 +6,9 @@
 
 **Cause.** The client took any queue whose oldest read had waited 1/16 of its timeout for an overload, and served the newest first.
 
-**Fix.** In both SDKs, a queue keeps the order of arrival while it is steady: as many calls enter it as get a slot, within 1/64, and it drains within half a timeout. A fixed number of callers has that
+**Open.** This fix was undone, because it [failed every read with a short deadline](steady-queue-failed-short-deadlines.md).
+
+**Attempt.** In both SDKs, a queue kept the order of arrival while it was steady: as many calls enter it as get a slot, within 1/64, and it drains within half a timeout. A fixed number of callers has that
 property. An overload enqueues more, and the time after one fewer, so both behave as before. A higher threshold alone was rejected, because every overload would begin with seconds of waiting for all calls.
 
 **Cost.** A load just above the capacity looks steady at times, so fewer calls fail and more wait. Simulated Poisson arrivals for 60 s at one endpoint:
@@ -18,6 +20,6 @@ property. An overload enqueues more, and the time after one fewer, so both behav
 | 105% | 4,126 | 1,366 | 0.5 s | 6.2 s |
 | 120% | 16,331 | 16,331 | 0.1 s | 0.1 s |
 
-Callers whose queue takes over half their timeout still starve, as an overload.
+Callers whose queue takes over half their timeout still starved, as an overload.
 
-**Test.** `TestLongSteadyQueueStarvesNoWorker`, and "a fixed number of callers…" in failover.test.ts.
+**Test.** `TestKnownIssueLongQueueStarvesReads`.

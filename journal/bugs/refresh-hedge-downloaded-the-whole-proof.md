@@ -6,9 +6,10 @@
 
 **Cause.** The first hedge of every large read omitted the fingerprints, also where the uplink had just carried them.
 
-**Fix.** In both SDKs, a call's first hedge keeps them, unless an earlier hedge of a large read has made the uplink suspect. The next answer to a large request with fingerprints ends that suspicion.
-A first fix began with a suspect uplink, so a silent replica still made a client's first large refresh download the whole proof, which 39b53940 did not.
+**Fix.** In both SDKs, a call's first hedge keeps them if the client's last large request with fingerprints was answered. Each hedge of a large read discards that evidence until the next such answer, because an uplink can become slower.
 
-**Cost.** A client's first refresh on an uplink that is too slow omits them only in its second hedge: it took 7.9 s at 8,000 bytes a second, and later ones 5.3 s. After two silent replicas in a row, the third attempt asks for the whole proof, and the fourth for a delta again.
+**Cost.** The first refresh after an uplink has become too slow omits them only in its second hedge, at up to three quarters of its timeout. A client's first large refresh has no evidence, so a silent replica still makes it download the whole proof, as two in a row do for any refresh.
+Trusting the uplink of a new client instead [failed the first refresh after each start](stored-refresh-failed-after-each-start.md), and was undone.
 
-**Test.** `TestFirstRefreshGetsADeltaBesideASilentReplica`, `TestHedgeKeepsFingerprintsThatTheUplinkHasCarried`, and "the hedge of a large refresh keeps…" in cluster.test.ts.
+**Test.** `TestHedgeKeepsFingerprintsThatTheUplinkHasCarried`, and "the hedge of a large refresh keeps…" in cluster.test.ts. The two open cases have `TestKnownIssueSilentReplicaMakesTheFirstRefreshDownloadTheWholeProof`
+and `TestKnownIssueTwoSilentReplicasMakeALaterRefreshDownloadTheWholeProof`. The second case had been dropped from the known issues although it still held.

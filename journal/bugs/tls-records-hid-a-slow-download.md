@@ -18,6 +18,6 @@
 The second row gained nothing in this case, because few hedges preceded the headers. A stall timeout from the observed rate was rejected: the first record has no rate before it.
 
 **Cost.** A replica that stops within a response is hedged after 3 s, not 0.5 s. A response above 1,400 bytes has one more record, of 22 bytes, and no further system call.
-A load balancer chooses its own records, and may still hide the first 16 KiB. The Chromium case has not been repeated.
+A load balancer chooses its own records, and may still [hide the first 16 KiB](haproxy-tls-hid-a-slow-download.md). The Chromium case has not been repeated.
 
 **Test.** The vectors `slow-records` and `long-download`, `TestHTTP2HeaderAndEachFrameHaveTheirOwnRecord` and `TestCanceledHTTP2DownloadClosesItsConnection`.

@@ -2,6 +2,9 @@ package operations
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +13,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,7 +35,14 @@ func startHAProxy(t *testing.T, running *cluster.Cluster, environment ...string)
 	return startHAProxyBefore(t, addresses, environment...)
 }
 
+const haproxyConfigPath = "../../deploy/haproxy.cfg"
+
 func startHAProxyBefore(t *testing.T, addresses []string, environment ...string) string {
+	return "http://" + startConfiguredHAProxy(t, haproxyConfigPath, addresses, environment...)
+}
+
+// startConfiguredHAProxy returns the address at which it listens.
+func startConfiguredHAProxy(t *testing.T, configPath string, addresses []string, environment ...string) string {
 	executable, err := exec.LookPath("haproxy")
 	if err != nil {
 		t.Skip("haproxy is not installed")
@@ -42,7 +53,7 @@ func startHAProxyBefore(t *testing.T, addresses []string, environment ...string)
 	socket, err := listener.File()
 	requireNoError(t, err)
 	defer socket.Close()
-	balancer := exec.Command(executable, "-db", "-f", "../../deploy/haproxy.cfg")
+	balancer := exec.Command(executable, "-db", "-f", configPath)
 	balancer.ExtraFiles = []*os.File{socket}
 	balancer.Env = append([]string{"LISTEN_ADDRESS=fd@3"}, environment...)
 	for index := range 4 {
@@ -53,7 +64,7 @@ func startHAProxyBefore(t *testing.T, addresses []string, environment ...string)
 		_ = balancer.Process.Kill()
 		_ = balancer.Wait() // It reports the signal.
 	})
-	return "http://" + listener.Addr().String()
+	return listener.Addr().String()
 }
 
 // newSourceClient returns a client whose connections come from 127.0.0.host.
@@ -85,6 +96,41 @@ func TestHAProxyKeepsAReplicaWhoseChecksOutlastTheirInterval(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// A client hedges a response whose headers it cannot see yet. crypto/tls returns one record from each Read, unless an alert follows.
+func TestHAProxyStartsAResponseWithASmallTLSRecord(t *testing.T) {
+	t.Parallel()
+	const maxRecordBytes = 1400
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(make([]byte, 42<<10)) })
+	replica, certificateSource := httptest.NewServer(handler), httptest.NewTLSServer(handler)
+	t.Cleanup(replica.Close)
+	t.Cleanup(certificateSource.Close)
+	key, err := x509.MarshalPKCS8PrivateKey(certificateSource.TLS.Certificates[0].PrivateKey)
+	requireNoError(t, err)
+	certificatePEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateSource.Certificate().Raw})
+	pemPath, configPath := filepath.Join(t.TempDir(), "tls.pem"), filepath.Join(t.TempDir(), "haproxy.cfg")
+	requireNoError(t, os.WriteFile(pemPath, append(certificatePEM, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	configText, err := os.ReadFile(haproxyConfigPath)
+	requireNoError(t, err)
+	const bindLine = `bind "$LISTEN_ADDRESS"`
+	requireNoError(t, os.WriteFile(configPath, bytes.Replace(configText, []byte(bindLine), fmt.Appendf(nil, "%s ssl crt %q", bindLine, pemPath), 1), 0o600))
+	address := startConfiguredHAProxy(t, configPath, []string{replica.Listener.Addr().String()})
+
+	roots := x509.NewCertPool()
+	roots.AddCert(certificateSource.Certificate())
+	connection, err := tls.DialWithDialer(&net.Dialer{Timeout: time.Minute}, "tcp", address, &tls.Config{RootCAs: roots})
+	requireNoError(t, err)
+	defer connection.Close()
+	requireNoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: replica\r\n\r\n")
+	requireNoError(t, err)
+	record := make([]byte, 1<<16)
+	recordBytes, err := connection.Read(record)
+	requireNoError(t, err)
+	if recordBytes > maxRecordBytes || !bytes.HasPrefix(record, []byte("HTTP/1.1 200")) {
+		t.Errorf("the first record has %d bytes and starts with %q, expected at most %d and status 200", recordBytes, record[:12], maxRecordBytes)
+	}
 }
 
 func TestRollingRestartAndCrashBehindHAProxy(t *testing.T) {

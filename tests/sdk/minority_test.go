@@ -64,13 +64,12 @@ func TestHedgeOfALargeRefreshOmitsItsFingerprints(t *testing.T) {
 			return nil, sleep(request.ctx, time.Hour)
 		})
 		session := cluster.openSession(proofjoin.Options{})
-		// The first refresh cannot tell a slow uplink from one silent replica.
-		for index, expectedCount := range []int64{0, 2, 1} {
-			largeCount.Store(0)
+		for range 2 {
 			_, err := session.Query(t.Context(), proofjoin.From("notes").Where("id", proofjoin.In, proofjoin.Parameter("ids")).Build().Bind("ids", ids))
-			if requireSuccess(t, err); largeCount.Load() != expectedCount {
-				t.Errorf("%d requests of read %d were large, expected %d", largeCount.Load(), index, expectedCount)
-			}
+			requireSuccess(t, err)
+		}
+		if largeCount.Load() != 1 {
+			t.Errorf("%d requests were large, expected only the first of the refresh", largeCount.Load())
 		}
 	})
 }

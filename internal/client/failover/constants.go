@@ -60,10 +60,8 @@ const (
 	// WriteSlotFactor scales Config.MaxInFlight for writes, which each last a block or two.
 	WriteSlotFactor = 4
 	maxQueueLength  = 16_384
-	// Once the oldest read has queued for 1/queueDivisor of its timeout, only one slot in queueDivisor goes to the oldest,
-	// unless the queue is steady: the calls that enter it and that get a slot differ by at most one in queueBalanceDivisor.
-	queueDivisor        = 16
-	queueBalanceDivisor = 64
+	// Once the oldest read has queued for 1/queueDivisor of its timeout, only one slot in queueDivisor goes to the oldest.
+	queueDivisor = 16
 
 	// A refusal is final after minRefusalCount refusals that come from a majority of the members or from maxRefuserCount
 	// endpoints. Fewer than minRefusalCount endpoints may be load balancers, which must refuse maxRefuserCount routes.

@@ -77,28 +77,6 @@ type lane struct {
 	// queue holds each *call that waits for a slot, oldest first. grantCount counts those that got one.
 	queue      list.List
 	grantCount int
-	trend      queueTrend
-}
-
-// queueTrend tells a fixed number of callers from an overload. Those enqueue a call for each one that ends, whereas an overload
-// enqueues more calls than get a slot, and fewer while its backlog drains.
-type queueTrend struct {
-	// start and firstGrantCount are the time and lane.grantCount at the start of the period that enqueueCount covers.
-	start                         instant
-	firstGrantCount, enqueueCount int
-	// isSteady means that the two balanced in the last period, and that the whole queue gets its slots within half a timeout.
-	isSteady bool
-}
-
-// updateTrend starts a new period once 1/queueDivisor of timeout has passed.
-func (l *lane) updateTrend(timeout time.Duration, now instant) {
-	elapsed, grantCount := now-l.trend.start, l.grantCount-l.trend.firstGrantCount
-	if elapsed < timeout/queueDivisor {
-		return
-	}
-	excess := l.trend.enqueueCount - grantCount
-	drainsInTime := float64(l.queue.Len())*elapsed.Seconds() < float64(grantCount)*timeout.Seconds()/2
-	l.trend = queueTrend{start: now, firstGrantCount: l.grantCount, isSteady: drainsInTime && max(excess, -excess) <= grantCount/queueBalanceDivisor}
 }
 
 // endpoint is one row of the table.
@@ -271,7 +249,6 @@ func (t *table) enqueue(waiting *call) {
 		oldest.wake()
 	}
 	waiting.queueElement = queue.PushBack(waiting)
-	t.lanes[waiting.class].trend.enqueueCount++
 }
 
 // releaseSlot gives the free slots of a class to its queue.
@@ -296,9 +273,7 @@ func (t *table) releaseSlot(target *endpoint, class Class, now instant) {
 // The leader refuses an excess of writes, so those queue only behind the backlog of an outage.
 func (l *lane) selectQueued(now instant) *call {
 	oldest := l.queue.Front().Value.(*call)
-	timeout := oldest.deadline - oldest.start
-	l.updateTrend(timeout, now)
-	isOverloaded := oldest.class == Read && now-oldest.start > timeout/queueDivisor && !l.trend.isSteady
+	isOverloaded := oldest.class == Read && now-oldest.start > (oldest.deadline-oldest.start)/queueDivisor
 	if isOverloaded && l.grantCount%queueDivisor != 0 {
 		return l.queue.Back().Value.(*call)
 	}

@@ -412,8 +412,8 @@ test("the hedge of a large refresh keeps fingerprints that the uplink has carrie
   const session = openClient({ fetch: holdLargeRequests, timeoutMs: 60_000, maxAgeMs: HOUR_MS }).createSession();
   const query = from("profiles").where("owner", "in", parameter("owners")).build().bind("owners", owners);
   await session.query(query);
+  await session.query(query);
   for (const [limit, expectedFlags] of [
-    [1, [true, true]],
     [1, [true, true]],
     [Infinity, [true, true, false]],
     [Infinity, [true, false]],

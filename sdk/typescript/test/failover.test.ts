@@ -57,17 +57,22 @@ async function simulateCall(
   return { isAnswered: (await Promise.all(outcomes)).every(Boolean), requestCount };
 }
 
-test("a fixed number of callers whose queue is two seconds long fail no read", async (context) => {
+// In order of arrival, each call would wait 1.8 s for its slot.
+test("most reads with a timeout of 1 s pass a long queue", async (context) => {
   const advanceTime = mockTime(context);
-  const fetch: Fetch = () => new Promise((resolve) => setTimeout(resolve, 500, new Response("valid")));
-  const pool = createPool(["http://r0"], fetch, Infinity);
-  Object.assign(pool.options, { maxInFlight: 4 });
-  const prepare = () => ({ body: new Uint8Array(100), verify: () => Promise.resolve(true) });
-  const runCaller = async () => {
-    while (performance.now() < 3 * TIMEOUT_MS)
-      await pool.call({ class: "read", path: "/v1/query", prepare }, new Deadline(TIMEOUT_MS, undefined));
+  const fetch: Fetch = () => new Promise((resolve) => setTimeout(resolve, 200, new Response("valid")));
+  const pool = createPool(["http://r0"], fetch);
+  Object.assign(pool.options, { maxInFlight: 32 });
+  const sleep = (delayMs: number) => new Promise((resolve) => setTimeout(resolve, delayMs));
+  const runWorker = async (startMs: number) => {
+    await sleep(startMs);
+    while (performance.now() < 2 * TIMEOUT_MS) await startCall(pool);
   };
-  await Promise.all([...Array.from({ length: 16 }, runCaller), advanceTime(5 * TIMEOUT_MS)]);
+  const workers = Array.from({ length: 320 }, (_, index) => runWorker(7 * index));
+  const shortCalls = Array.from({ length: 20 }, (_, index) => sleep(5000 + 499 * index).then(() => startCall(pool, { timeoutMs: 1000 })));
+  await Promise.all([...workers, advanceTime(4 * TIMEOUT_MS)]);
+  const failureCount = (await Promise.all(shortCalls)).filter((isAnswered) => !isAnswered).length;
+  assert.ok(failureCount <= 10, `${failureCount} of 20 calls failed, expected at most 10`);
 });
 
 // If almost half of many endpoints are silent, over 0.1% of the calls begin with nine of those.

@@ -100,8 +100,8 @@ export class QueryReader {
   /** The proven schema of the greatest height. */
   private cached: { readonly schema: Schema; readonly height: number } | undefined;
   private isSchemaSuspect = false;
-  /** No large request with fingerprints has been answered since the last hedge of a large read. */
-  private isUplinkSuspect = false;
+  /** A large request with fingerprints has been answered since the last hedge of a large read. */
+  private isUplinkProven = false;
   private readonly expected: Schema | undefined;
   private readonly proofs: ProofCache;
 
@@ -224,12 +224,12 @@ export class QueryReader {
     let acceptsDelta = true;
     const acceptsCompact = page !== undefined && !omitsCompact;
     // The uplink may be too slow for the fingerprints, so the hedge of a large request has none, unless it is the call's first
-    // and the uplink has not failed to carry the last ones.
+    // and the uplink has carried the last ones.
     let isLargeRequestPending = false;
-    let { isUplinkSuspect } = this;
+    let { isUplinkProven } = this;
     const prepare = () => {
-      const base = isLargeRequestPending && isUplinkSuspect ? undefined : nextBase;
-      if (isLargeRequestPending) isUplinkSuspect = this.isUplinkSuspect = true;
+      const base = isLargeRequestPending && !isUplinkProven ? undefined : nextBase;
+      if (isLargeRequestPending) isUplinkProven = this.isUplinkProven = false;
       const acceptedCount = isFresh ? scope.session.acceptedCount : undefined;
       const known = isFresh ? connection.trust.newest : scope.header;
       const named = namesSchema ? (this.cached?.schema ?? this.expected) : undefined;
@@ -242,7 +242,7 @@ export class QueryReader {
       isLargeRequestPending = request.length > LARGE_BYTES;
       const verify = async (body: Uint8Array, endpoint: string) => {
         isLargeRequestPending = false;
-        if (base && request.length > LARGE_BYTES) this.isUplinkSuspect = false;
+        if (base && request.length > LARGE_BYTES) this.isUplinkProven = true;
         const startTime = performance.now();
         const { header, encodedProof } = await connection.openResponse(body, known).catch((error: unknown) => {
           if (isFresh || !(error instanceof RetiredEpochError)) throw error;

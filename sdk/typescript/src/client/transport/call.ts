@@ -284,10 +284,8 @@ export class Call<T> {
     if (!this.isRetryPaid) this.retryTime = now + this.takeBackoffMs();
     else if (this.hasFreeSlot(target))
       this.reserved = new Attempt(table, request.class, target, isAlone ? target.route : table.createRoute());
-    else if (isAlone) {
-      table.enqueue(this, request.class);
-      this.isQueued = true;
-    } else this.retryTime = Infinity; // A hedge takes its place.
+    else if (isAlone) this.isQueued = table.lanes[request.class].queue.push(this) > 0;
+    else this.retryTime = Infinity; // A hedge takes its place.
     return now;
   }
 

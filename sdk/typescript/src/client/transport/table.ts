@@ -26,8 +26,6 @@ const OVERLOAD_TIMEOUT_MS = 2000;
 const SLOT_FACTORS = { read: 1, write: 4, background: Infinity };
 /** Once the oldest read has queued for this fraction of its timeout, it gets this fraction of the slots. */
 const QUEUE_DIVISOR = 16;
-/** That does not apply while the calls that enter the queue and that get a slot differ by at most this fraction. */
-const QUEUE_BALANCE_DIVISOR = 64;
 
 export interface PoolOptions {
   readonly endpoints: readonly string[];
@@ -115,28 +113,6 @@ class WriteOverload {
   }
 }
 
-/**
- * Tells a fixed number of callers from an overload. Those enqueue a call for each one that ends, whereas an overload enqueues
- * more calls than get a slot, and fewer while its backlog drains.
- */
-class QueueTrend {
-  /** The calls that have entered the queue in the present period. */
-  enqueueCount = 0;
-  /** The two balanced in the last period, and the whole queue gets its slots within half a timeout. */
-  isSteady = false;
-  private start = -Infinity;
-  private firstGrantCount = 0;
-
-  /** Starts a new period once a fraction of `timeoutMs` has passed. */
-  update(queueLength: number, totalGrantCount: number, timeoutMs: number, now: number): void {
-    const [elapsedMs, grantCount] = [now - this.start, totalGrantCount - this.firstGrantCount];
-    if (elapsedMs < timeoutMs / QUEUE_DIVISOR) return;
-    const isBalanced = Math.abs(this.enqueueCount - grantCount) <= grantCount / QUEUE_BALANCE_DIVISOR;
-    this.isSteady = isBalanced && queueLength * elapsedMs < (grantCount * timeoutMs) / 2;
-    [this.start, this.firstGrantCount, this.enqueueCount] = [now, totalGrantCount, 0];
-  }
-}
-
 /** The state that all calls of a client share: the health table, the budget and the queues. */
 export class HealthTable {
   readonly overload: WriteOverload = new WriteOverload();
@@ -155,7 +131,6 @@ export class HealthTable {
     nextProbeTime: 0,
     queue: [] as QueuedCall[],
     grantCount: 0,
-    trend: new QueueTrend(),
   }));
   /** The endpoint that has answered the last nonce. */
   private clockSource: Endpoint | undefined;
@@ -241,20 +216,13 @@ export class HealthTable {
     return first && second ? findLeast([first, second], getLoad) : (first ?? active.pop());
   }
 
-  enqueue(waiting: QueuedCall, requestClass: RequestClass): void {
-    this.lanes[requestClass].queue.push(waiting);
-    this.lanes[requestClass].trend.enqueueCount++;
-  }
-
   /** Gives the free slots to the oldest calls or, in an overload of reads, to the newest, which still have time to use them. */
   releaseSlot(target: Endpoint, requestClass: RequestClass): void {
     target.health[requestClass].slotCount--;
     const lane = this.lanes[requestClass];
     const now = performance.now();
     for (let oldest = lane.queue[0]; oldest; oldest = lane.queue[0], lane.grantCount++) {
-      const timeoutMs = oldest.deadline.endTime - oldest.start;
-      lane.trend.update(lane.queue.length, lane.grantCount, timeoutMs, now);
-      const isOverloaded = requestClass === "read" && now - oldest.start > timeoutMs / QUEUE_DIVISOR && !lane.trend.isSteady;
+      const isOverloaded = requestClass === "read" && now - oldest.start > (oldest.deadline.endTime - oldest.start) / QUEUE_DIVISOR;
       const index = isOverloaded && lane.grantCount % QUEUE_DIVISOR !== 0 ? lane.queue.length - 1 : 0;
       if (!lane.queue[index]?.takeSlot(now)) return;
       lane.queue.splice(index, 1);
