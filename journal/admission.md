@@ -176,6 +176,8 @@ Each figure is one run of 8 s beside 12,000 or 24,000 offered writes/s, and no a
 - Further workers at all times would lengthen each other's yields in a read flood, and with them the waits of consensus. That was not run.
 - **On 4 vCPUs that no other process used**, three alternating runs had 17,600 to 21,600 feeds/s and 36,000 to 41,000 writes/s, against 12,000 to 16,400 and 39,000 to 47,000 for 9e84cc87. Alone, they had 38,900 and 51,000.
   So the reads keep 45 to 55%, where they kept 31 to 42%. The generator limited the writes at times. Eight processors were not run again.
+- **The writes pay for it below their capacity too.** An independent test sent 8,000 writes/s, about 70% of one voter's capacity, beside a feed overload, in two pairs of runs side by side.
+  08dd37e4 refused 2,048 and 6,144 writes, with a p99 of 8 to 9.5 s. 9e84cc87 refused none, with 2.3 to 3.4 s. The feeds rose from about 1,400 to 2,400/s.
 
 ### Who waits for a processor
 
