@@ -66,7 +66,7 @@ The rest of a request is 9.0%: HTTP, the headers, the keys, forwarding, the queu
 The check causes them: with 0.3 and 0.08, a `maxDrainTime` of 8 s fails none, and the failures near the capacity still end at 10 s, with one seed. I left it at 6 s, because a real cluster might then keep the backlog of 7 s
 at 95%, and those runs were not repeated.
 
-That made the test weaker. [The check has since been fixed](bugs/drain-check-refused-a-steady-backlog.md), and the test has 0.3 and 0.09.
+That made the test weaker. [The check has since been fixed](bugs/drain-check-refused-a-steady-backlog.md), and the test has 0.3 and 0.09. It now also [extrapolates a rising rate](bugs/drain-check-missed-a-growing-backlog.md).
 
 ## Three times the capacity
 
@@ -130,7 +130,7 @@ rate. They were half of the writes that measured the capacity, and a fifth of th
 
 Single pairs give 84 to 121%, so a share has an error of about 7%. Both clusters kept their cores over 93% busy. The gate is unchanged.
 
-**A crash.** All voters were killed for 5 s, with [the check's final rule](bugs/drain-check-refused-a-steady-backlog.md). The outages took 6.8 to 10 s. A cell has the failed calls, and the time of the last after `/ready`:
+**A crash.** All voters were killed for 5 s, with [a limit of the outage and 1 s](bugs/drain-check-refused-a-steady-backlog.md). The outages took 6.8 to 10 s. A cell has the failed calls, and the time of the last after `/ready`:
 
 | | Writes/s; capacity | Runs |
 |---|--:|---|

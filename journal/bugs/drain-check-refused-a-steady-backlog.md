@@ -24,7 +24,7 @@ So that rule now applies from 3.5 s on, to a next write that is [late](short-tim
 
 **Cost.** At 0.8, an outage of 4 s now fails calls in 23 runs, not 5, though in time. A backlog of 7 s that does not grow is kept, with its latency.
 
-**What remains.** The test has three seeds, and 2 of the first two columns' 60 runs still fail with the final rule. The rate of 1.5 s has an error of about one block, and a later check would miss the 10 s.
+**What remains.** The test has three seeds, and 2 of the first two columns' 60 runs still fail with this rule. The rate of 1.5 s has an error of about one block, and a later check would miss the 10 s.
 
 **Tests.** `TestCrashAtHalfTheCapacityFailsNoCall`, with 0.3 again, and `TestBacklogIsRefusedEarlyIfItsCallsWouldTimeOutBeforeTheirReceipts`. `TestBacklogOfAnOutageIsRefusedEarlyOrNotAtAll` required the refusal of a backlog of 7 s at 95% and at 100%, which without hedges fails no call if it is kept.
-It now requires none at 95%, and an early one for two backlogs that grow.
+This fix changed it to require none at 95%, and an early one for two backlogs that grow. That was less strict, and [the next fix](drain-check-missed-a-growing-backlog.md) restored both cases and replaced the limit.

@@ -36,6 +36,24 @@ func TestKnownIssueCrashNearTheCapacityFailsWrites(t *testing.T) {
 	}
 }
 
+// At the check, the backlog of an outage of 1 s is still below burstWait, so nothing refuses it until it exceeds that.
+func TestKnownIssueBacklogThatGrowsSlowlyIsRefusedLate(t *testing.T) {
+	for load := 102; load <= 108; load++ {
+		if refusalTime := getFirstRefusalTime(time.Second, load, 0); refusalTime <= drainCheckDelay+2*testInterval {
+			t.Errorf("load %d: the first refusal time is %v, expected over 5.2s", load, refusalTime)
+		}
+	}
+}
+
+// The oldest calls have 2 s left for a retry and a receipt. These are the seeds below 600 with which one times out.
+func TestKnownIssueLongOutageAtHalfTheCapacityFailsAnOldCall(t *testing.T) {
+	for _, seed := range []uint64{81, 296, 339, 360, 368, 513} {
+		if result := newCrash(0.5, 8*time.Second, 1.5).run(seed); result.failedCount != 1 || result.timeoutCount != 1 || result.lastFailure > 2*time.Second {
+			t.Errorf("seed %d: the result is %+v, expected one timeout within 2s of the outage, and no other failure", seed, result)
+		}
+	}
+}
+
 // measureLongestRetryTime returns the longest time from a call's start to its proposal in a lasting overload of twice the capacity. One client
 // sends large requests, and retries each that is refused at the next of replicaCount replicas, up to 8 attempts.
 func measureLongestRetryTime(replicaCount int) (longestTime time.Duration) {

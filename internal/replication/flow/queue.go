@@ -389,6 +389,7 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		q.proposed[0], q.proposed[1], q.proposedSince = q.proposed[1], q.proposed[0], now
 	}
 	mayTakeAll := q.byteCount <= min(limit.Bytes, maxBytes) && q.allowance <= limit.Work && len(q.byHash) <= MaxBlockWriteCount && !q.needsPriorityOrder && q.split == nil
+	uncertifiedWork := limit.Forecast.uncertifiedWork
 	if q.recovery.outage > 0 && len(q.byPriority) > 0 {
 		q.recovery.addNextWrite(now, now.Add(limit.Forecast.getLatency(limit.Work)), q.byPriority[0])
 		limit.Forecast = Forecast{} // The calls of an outage need all the time that they have left.
@@ -404,7 +405,7 @@ func (q *Queue) TakeBlock(now time.Time, limit BlockLimit, maxBytes int) (batch 
 		batch, refusals = q.takeByPriority(now, block, limit, maxBytes, refusals)
 	}
 	if q.recovery.outage > 0 {
-		q.recovery.addBlock(now, work.Sum(batch.Allowances), q.sharedWork, q.getLongestWait(now))
+		q.recovery.addBlock(now, work.Sum(batch.Allowances), uncertifiedWork, q.sharedWork, q.getLongestWait(now))
 	}
 	if q.sharedWork == 0 { // The rest of the block would have taken dropped writes.
 		q.droppedWork = min(q.droppedWork, offeredWork-min(offeredWork, limit.Work))

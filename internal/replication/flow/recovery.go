@@ -17,14 +17,16 @@ const (
 	drainCheckDelay = callTimeout / 2
 	// sampleDelay is when the oldest calls have left, and the measurement of the rate begins.
 	sampleDelay = drainCheckDelay - burstWait
-	// drainTolerance covers the error of that rate, which is about one of its seven blocks.
-	drainTolerance = time.Second
+	// maxDrainTime bounds the backlog that passes the check at a constant rate, because the hedges of its calls are still to come.
+	maxDrainTime = 6 * time.Second
+	// maxRateGrowth bounds predictRate. A backlog that passes the check then takes less than callTimeout at the measured rate.
+	maxRateGrowth = 1.6
 )
 
 // recovery extends the wait in a Queue by the length of the last outage, until the backlog of that has drained.
 //
 // A backlog that grows, as the hedges of its calls can make it near the capacity, would be refused much later. So it is checked once,
-// drainCheckDelay after the outage, and refused if it takes longer than the outage at the rate of the last burstWait.
+// drainCheckDelay after the outage, and refused if it takes longer than the outage or maxDrainTime at the rate that predictRate gives.
 // That misses the part which is at the clients or in an intake. So from sampleDelay on, a late write also ends the recovery.
 // See journal/outage-backlog.md.
 //
@@ -37,17 +39,33 @@ type recovery struct {
 	// outage is 0 unless a recovery is in progress. That began at start.
 	outage time.Duration
 	start  time.Time
-	// sampledWork is the allowances of the blocks after sampleStart.
-	sampleStart time.Time
-	sampledWork work.Units
-	isChecked   bool
+	// proposedWork is the allowances of the blocks since start.
+	proposedWork work.Units
+	// firstSample is that of the first of those blocks, and middleSample that of the last one up to sampleDelay.
+	firstSample, middleSample workSample
+	isChecked                 bool
+}
+
+// workSample is the certified work at a time, plus an offset that is constant within a recovery.
+// The proposed work would also vary with the size of the window, by about one block in the seven of a burstWait.
+type workSample struct {
+	time          time.Time
+	certifiedWork float64
+}
+
+// getRateSince returns units a second, or 0 if no time has passed.
+func (s workSample) getRateSince(earlier workSample) float64 {
+	if !s.time.After(earlier.time) {
+		return 0
+	}
+	return (s.certifiedWork - earlier.certifiedWork) / s.time.Sub(earlier.time).Seconds()
 }
 
 // addCertificate ignores a time before the last one.
 func (r *recovery) addCertificate(now time.Time) {
 	gap := now.Sub(r.lastCertificate)
 	if gap >= minStall && !r.lastCertificate.IsZero() {
-		*r = recovery{outage: min(max(gap, r.outage), maxStall), start: now, sampleStart: now}
+		*r = recovery{outage: min(max(gap, r.outage), maxStall), start: now}
 	}
 	if gap > 0 {
 		r.lastCertificate = now
@@ -55,11 +73,14 @@ func (r *recovery) addCertificate(now time.Time) {
 }
 
 // addBlock takes the allowances of each block that had room, and those that it has left of the accounts without a backlog.
-// longestWait is that of any write that it has left.
-func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units, longestWait time.Duration) {
-	elapsed := now.Sub(r.start)
-	if r.sampledWork += blockWork; elapsed <= sampleDelay {
-		r.sampleStart, r.sampledWork = now, 0
+// uncertifiedWork is that of the earlier blocks, and longestWait is that of any write that it has left.
+func (r *recovery) addBlock(now time.Time, blockWork, uncertifiedWork, queuedWork work.Units, longestWait time.Duration) {
+	elapsed, sample := now.Sub(r.start), workSample{now, float64(r.proposedWork) - float64(uncertifiedWork)}
+	r.proposedWork += blockWork
+	if r.firstSample.time.IsZero() {
+		r.firstSample, r.middleSample = sample, sample
+	} else if elapsed <= sampleDelay {
+		r.middleSample = sample
 	}
 	if elapsed >= maxStall { // Until then, the backlog may still be at the clients or in an intake.
 		if r.outage = min(r.outage, longestWait); queuedWork == 0 {
@@ -68,10 +89,21 @@ func (r *recovery) addBlock(now time.Time, blockWork, queuedWork work.Units, lon
 	}
 	if elapsed >= drainCheckDelay && !r.isChecked {
 		r.isChecked = true
-		if float64(queuedWork)*now.Sub(r.sampleStart).Seconds() > float64(r.sampledWork)*(r.outage+drainTolerance).Seconds() {
+		if float64(queuedWork) > r.predictRate(sample)*min(r.outage, maxDrainTime).Seconds() {
 			r.outage = 0
 		}
 	}
+}
+
+// predictRate returns the rate since middleSample. If that has risen, as it does while a cache warms up, it is extrapolated
+// by two such steps, which is to about the middle of the drain.
+func (r *recovery) predictRate(last workSample) float64 {
+	earlyRate, recentRate := r.middleSample.getRateSince(r.firstSample), last.getRateSince(r.middleSample)
+	if earlyRate <= 0 || recentRate <= earlyRate {
+		return recentRate
+	}
+	growth := recentRate / earlyRate
+	return recentRate * min(growth*growth, maxRateGrowth)
 }
 
 // addNextWrite takes the first write in the order of a block, and the predicted time of its receipt.

@@ -41,9 +41,10 @@ func TestBacklogOfAnOutageIsRefusedEarlyOrNotAtAll(t *testing.T) {
 		load, importedCount int
 		isRefusalExpected   bool
 	}{
+		{7 * time.Second, 95, 0, true},
+		{7 * time.Second, 100, 0, true},
 		{7 * time.Second, 110, 0, true},
 		{3 * time.Second, 115, 0, true},
-		{7 * time.Second, 95, 0, false},
 		{7 * time.Second, 80, 0, false},
 		{7 * time.Second, 50, 9999, false},
 		{3 * time.Second, 100, 0, false},
@@ -51,6 +52,27 @@ func TestBacklogOfAnOutageIsRefusedEarlyOrNotAtAll(t *testing.T) {
 		refusalTime := getFirstRefusalTime(test.outage, test.load, test.importedCount)
 		if (refusalTime > 0) != test.isRefusalExpected || refusalTime > drainCheckDelay+2*testInterval {
 			t.Errorf("%+v: the first refusal time is %v, expected 0 for none, or else at most 5.2s", test, refusalTime)
+		}
+	}
+}
+
+func TestBacklogOfAnOutageIsNotRefusedLateAtAnyLoadNearTheCapacity(t *testing.T) {
+	for _, outage := range []time.Duration{3 * time.Second, 7 * time.Second} {
+		for load := 90; load <= 120; load++ {
+			if refusalTime := getFirstRefusalTime(outage, load, 0); refusalTime > drainCheckDelay+2*testInterval {
+				t.Errorf("outage %v, load %d: the first refusal time is %v, expected 0 for none, or else at most 5.2s", outage, load, refusalTime)
+			}
+		}
+	}
+}
+
+// The backlog takes up to 9 s at the rate before the check, which is still rising.
+func TestBacklogPassesTheCheckWhileTheCacheWarmsUp(t *testing.T) {
+	model := newCrash(0.5, 7*time.Second, 2)
+	model.end = changeTime + 40*time.Second
+	for seed := range uint64(30) {
+		if result := model.run(seed); result.failedCount > 0 {
+			t.Errorf("seed %d: the result is %+v, expected no failure", seed, result)
 		}
 	}
 }
