@@ -25,6 +25,7 @@
 | The fixes since | Flow control and admission | 1 | 1 | 0 |
 | The fixes since | Clients | 3 | 2, which were undone | A part of two |
 | The fixes since | Operator's tools | 2 | 2 | 0 |
+| The fixes of those | Flow control | 1 | 0 | 1 |
 
 [bugs/](bugs) has the fixed ones, and [the known issues](../docs/known-issues.md) the open ones.
 

@@ -101,3 +101,11 @@ func TestKnownIssueRetriesAtManyReplicasDelayWritesInAnOverload(t *testing.T) {
 		t.Errorf("the longest time is %v with 4 replicas and %v with 31, expected at least twice as long and 1.5s", few, many)
 	}
 }
+
+// Successive blocks credit the same unused room of the window to the dropped writes, so they start no overload.
+func TestKnownIssueSmallOverloadWithShortTimeoutsIsNotRefused(t *testing.T) {
+	model := closedLoop{load: 1.2, meanWait: 5 * ms, timeout: time.Second, end: 30 * time.Second}
+	if result := model.run(0); result.timeoutCount == 0 || result.timeoutCount < result.failedCount {
+		t.Errorf("the result is %+v, expected every failure to be a timeout while the known issue exists", result)
+	}
+}
