@@ -11,7 +11,7 @@ Each case was to be shown on real processes, with data larger than memory and wi
 | [A disk of 125 MB/s and 3,000 operations/s](cleaner-back-pressure.md) | No 3 s without a height, and no failed call | Met, in one run for each of two sizes of documents |
 | [31 of 60 voters under a read overload](pace.md) | Half of their write rate | Met for writes at half of the capacity. **37 to 45%** with writes overloaded too |
 | [A crash at 95% of the capacity](outage-backlog.md#on-disk-with-compared-answers) | Failures end within 10 s | **7 of 8 runs** on disk with compared answers, at 80 to 96%. In the other, 63 more calls failed from 14 to 15.6 s |
-| A crash at half | No failed call | Met in 4 runs on disk with compared answers. **Missed** [after outages of 7 s or more](bugs/small-overload-with-short-timeouts-is-not-refused.md#long-outages). The model fails 2 of 30 seeds with cheaper writes, a cold cache and an outage of 7 s |
+| A crash at half | No failed call | Met in 4 runs on disk with compared answers. **Missed** [after outages of 7 s or more](bugs/small-overload-with-short-timeouts-is-not-refused.md#long-outages). |
 | An hour of mixed overload with faults | The documented bounds | Met for an overload of writes. **Not shown** for reads; see below |
 
 ## The hour

@@ -54,9 +54,9 @@ func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 	if err != nil {
 		r.logger.Warn("ignored the record of the last purge", "error", err)
 	}
-	for delay := purgeRetryDelay; sleep(ctx, time.Duration(r.settings.CheckpointInterval)); {
+	for delay := purgeRetryDelay; p.waitForPurgeCheck(ctx); {
 		root := p.latest.Load()
-		if root == nil || !r.isPurgeDue(last.Time, root.Header.Time()) {
+		if !r.isPurgeDue(last.Time, root.Header.Time()) {
 			continue
 		}
 		if last, err = p.purgeUpTo(ctx, root, last); err != nil && ctx.Err() == nil {
@@ -68,6 +68,22 @@ func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// waitForPurgeCheck returns true once in each config.Settings.CheckpointInterval, when p has a root, or false if ctx ends. The
+// interval spans pipelines, because a nearly full disk can restart those more often.
+func (p *pipeline) waitForPurgeCheck(ctx context.Context) bool {
+	r, interval := p.replica, time.Duration(p.replica.settings.CheckpointInterval)
+	if r.nextPurgeCheck.IsZero() {
+		r.nextPurgeCheck = time.Now().Add(interval)
+	}
+	for delay := time.Until(r.nextPurgeCheck); sleep(ctx, delay); delay = checkpointPollInterval {
+		if p.latest.Load() != nil {
+			r.nextPurgeCheck = time.Now().Add(interval)
+			return true
+		}
+	}
+	return false
 }
 
 // purgeUpTo erases the documents that were taken down after last and up to root, and returns the current record.

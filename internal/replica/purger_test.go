@@ -1,8 +1,12 @@
 package replica
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/proofjoin/proofjoin/internal/replica/config"
 )
 
 func TestMembersStartTheirPurgesAtEqualDistances(t *testing.T) {
@@ -24,4 +28,25 @@ func TestMembersStartTheirPurgesAtEqualDistances(t *testing.T) {
 	if len(ranks) != 2*memberCount {
 		t.Errorf("the ranks %v start in two intervals, expected each twice", ranks)
 	}
+}
+
+func TestPipelinesThatEndWithinTheCheckpointIntervalStillCheckForAPurge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lifetime, pipelineCount = 13 * time.Second, 10
+		r, checkCount := &Replica{settings: config.Settings{CheckpointInterval: config.Duration(30 * time.Second)}}, 0
+		for range pipelineCount {
+			p := &pipeline{replica: r}
+			time.AfterFunc(5*time.Second, func() { p.latest.Store(&Root{}) })
+			ctx, cancel := context.WithTimeout(t.Context(), lifetime)
+			for ; p.waitForPurgeCheck(ctx); checkCount++ {
+				if p.latest.Load() == nil {
+					t.Error("a check has started without a root, expected it to wait for one")
+				}
+			}
+			cancel()
+		}
+		if checkCount < 3 || checkCount > 4 {
+			t.Errorf("%d checks have started in %v, expected 3 or 4", checkCount, pipelineCount*lifetime)
+		}
+	})
 }

@@ -98,6 +98,8 @@ type Replica struct {
 	// hasTriedSync means that the replica has not caught up since its last attempt of a state sync. The
 	// executing goroutine and followLog use it in turn.
 	hasTriedSync bool
+	// nextPurgeCheck belongs to the running pipeline's waitForPurgeCheck.
+	nextPurgeCheck time.Time
 	// isStateUnreadable makes the next node try a state sync in place of opening the state. The state stays where it
 	// is, and is opened again if that fails: it may be intact or become repairable, and the disks of all peers may have failed too.
 	isStateUnreadable bool
