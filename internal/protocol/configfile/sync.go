@@ -29,7 +29,8 @@ func CreateDirectory(path string, mode fs.FileMode) error {
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || path == "" {
 		return os.MkdirAll(path, mode) // It reports a path that is no directory.
 	}
-	parent, _ := filepath.Split(strings.TrimRight(filepath.FromSlash(path), string(filepath.Separator)))
+	path = strings.TrimRight(filepath.FromSlash(path), string(filepath.Separator))
+	parent, _ := filepath.Split(path)
 	if parent = cmp.Or(parent, "."); len(parent) < len(path) {
 		if err := CreateDirectory(parent, mode); err != nil {
 			return err
