@@ -239,6 +239,83 @@ The intervals of the overload, each for runs 1; 2; 3:
 - **Neither rate is shown to last.** From the second interval to the eighth, the new version's fell by 17 to 26%, and its reads a write rose by a third.
 - The new version's first run at 20,000 writes/s had a read p99 of 61 ms and a write p99 of 1.1 s. It also had its longest wait for the host, but the old version waited longer without that effect. The cause is not known.
 
+## The baseline on disk, after further fixes
+
+39b53940 and dee70893 alternated on an otherwise idle guest (AMD EPYC), with [the method above](#the-baseline-on-disk-with-cheaper-writes) unchanged.
+No call timed out, no verification failed, and no answer was compared with the reference model. Failed reads were not counted apart from failed writes, but the feed rates are those of the runs above.
+
+| Runs 1; 2; 3 | 39b53940 | dee70893 |
+|---|--:|--:|
+| Wait of the vCPUs for the host, both loads, s | 6.1; 2.7; 1.0 | 3.1; 1.0; 0.8 |
+| **20,000 offered, 20 s after 25 s** | | |
+| Writes/s, with none refused | 20,070; 20,068; 20,033 | 20,044; 19,992; 20,156 |
+| Feeds per server CPU second, at 2,508 feeds/s | 518; 548; 540 | 591; 625; 608 |
+| Cores | 4.84; 4.58; 4.65 | 4.25; 4.01; 4.13 |
+| Read p50, ms | 2.6; 2.3; 2.3 | 2.1; 2.0; 2.0 |
+| Read p99, ms | 11.6; 10.0; 9.9 | 10.9; 9.8; 9.5 |
+| Write p99, ms | 295; 274; 285 | 250; 230; 230 |
+| Reads a write, last interval | 2.43; 2.40; 2.43 | 1.75; 1.76; 1.75 |
+| KB written a write, last interval | 2.4; 2.4; 2.5 | 1.5; 1.5; 1.6 |
+| Proof median, B | 3,791; 3,775; 3,791 | 5,727; 5,727; 5,759 |
+| Proof mean, B | 7,558; 7,605; 7,559 | 11,085; 11,057; 11,106 |
+| Proof p99, B | 52,735; 53,247; 52,735 | 80,383; 80,383; 80,383 |
+| **40,000 offered, 30 s after 225 s** | | |
+| Writes/s | 17,442; 15,537; 15,837 | 27,502; 28,550; 28,380 |
+| Refused calls | 675,441; 727,203; 709,494 | 378,725; 340,952; 350,423 |
+| Feeds per server CPU second, at 2,491 or 2,492 feeds/s | 418; 411; 419 | 360; 356; 357 |
+| Cores | 5.96; 6.07; 5.95 | 6.92; 7.01; 6.97 |
+| Read p50, ms | 4.2; 4.4; 4.2 | 4.3; 4.3; 4.1 |
+| Read p99, ms | 29; 27; 24 | 31; 30; 27 |
+| Write p99, ms | 2,146; 2,023; 1,991 | 2,073; 2,023; 2,195 |
+| Proof median, B | 3,551; 3,519; 3,567 | 5,823; 5,855; 5,887 |
+| Proof mean, B | 7,712; 7,639; 7,715 | 11,302; 11,383; 11,329 |
+| Proof p99, B | 60,927; 60,671; 60,671 | 87,551; 87,551; 87,551 |
+| Million documents at the end, from 40.8 | 45.3; 45.2; 45.4 | 48.1; 48.2; 48.5 |
+| GB on disk, last interval | 15.2; 15.2; 15.3 | 14.8; 15.0; 14.9 |
+
+The intervals of the overload, each for runs 1; 2; 3:
+
+| Until, s | Commit | Writes/s | Reads a write | KB written a write | Resident MB, of 2,517 |
+|--:|---|--:|--:|--:|--:|
+| 30 | 39b53940 | 19,217; 20,311; 18,274 | 3.29; 3.22; 3.28 | 2.8; 2.8; 2.9 | 2,318; 2,322; 2,320 |
+| 60 | 39b53940 | 19,439; 18,775; 21,601 | 3.05; 3.06; 3.01 | 3.1; 3.0; 3.0 | 2,322; 2,334; 2,331 |
+| 90 | 39b53940 | 19,074; 20,920; 21,647 | 3.09; 3.08; 3.08 | 3.2; 3.3; 3.2 | 2,336; 2,340; 2,336 |
+| 120 | 39b53940 | 19,886; 19,548; 20,878 | 3.20; 3.21; 3.20 | 3.2; 3.2; 3.5 | 2,338; 2,347; 2,338 |
+| 150 | 39b53940 | 17,934; 16,980; 19,043 | 3.37; 3.41; 3.42 | 3.8; 3.7; 3.7 | 2,350; 2,360; 2,355 |
+| 180 | 39b53940 | 16,897; 17,513; 17,729 | 3.63; 3.54; 3.64 | 3.8; 3.9; 3.9 | 2,356; 2,363; 2,380 |
+| 210 | 39b53940 | 17,233; 14,824; 16,450 | 3.67; 3.90; 3.83 | 3.7; 4.0; 3.9 | 2,366; 2,375; 2,377 |
+| 240 | 39b53940 | 18,702; 16,351; 14,885 | 3.74; 3.84; 3.88 | 4.0; 3.8; 4.1 | 2,369; 2,370; 2,378 |
+| 30 | dee70893 | 28,258; 34,078; 33,760 | 2.18; 2.12; 2.11 | 2.0; 1.9; 2.0 | 2,331; 2,329; 2,338 |
+| 60 | dee70893 | 35,098; 35,574; 37,188 | 1.93; 1.94; 1.94 | 2.0; 2.1; 2.1 | 2,360; 2,345; 2,355 |
+| 90 | dee70893 | 35,488; 35,101; 34,200 | 2.02; 2.05; 2.04 | 2.4; 2.4; 2.4 | 2,371; 2,358; 2,369 |
+| 120 | dee70893 | 30,226; 33,348; 32,304 | 2.22; 2.19; 2.21 | 2.7; 2.6; 2.7 | 2,387; 2,384; 2,391 |
+| 150 | dee70893 | 32,441; 29,305; 30,564 | 2.23; 2.33; 2.31 | 2.6; 2.8; 2.7 | 2,392; 2,393; 2,390 |
+| 180 | dee70893 | 29,916; 27,212; 30,422 | 2.44; 2.45; 2.41 | 3.0; 3.2; 3.1 | 2,396; 2,400; 2,406 |
+| 210 | dee70893 | 23,989; 25,785; 29,893 | 2.58; 2.54; 2.48 | 3.3; 2.9; 2.9 | 2,381; 2,389; 2,395 |
+| 240 | dee70893 | 28,764; 27,376; 28,759 | 2.57; 2.55; 2.52 | 2.9; 3.2; 3.2 | 2,402; 2,388; 2,393 |
+
+- **The capacity is 1.79 times that of 39b53940 in the medians**, and 1.58, 1.84 and 1.79 in the pairs. The target is 1.5. Part of that is still the bundled schema.
+- **No gain over f19689a4 is shown**, although its ratio was 1.51. That ran on another guest, the ranges overlap, the reads a write are the same, and the median of 39b53940 was 7% lower here.
+- **700 feeds per CPU second is still missed:** the median is 608, against 540.
+- The read p99 of the overload was 1.5 to 3 ms higher than that of 39b53940 in every pair, beside more writes.
+- **The rate is not shown to last.** From the second interval to the eighth it fell by 18 to 23%, and the worst interval took 23,989 writes/s.
+- In every overload, of both versions, the first two examples of failures were writes of unknown outcome. Their number was not recorded.
+- The changes after dee70893, among them one to the check after an outage, were not measured.
+
+### The cost of the fixes from 9e84cc87 to 2d44d088
+
+The two commits alternated on another such guest. Every run had a new copy of the loaded directory, `--run 0` and 40,000 offered writes/s, for 24 s of warm-up and 20 s. All served 2,505 to 2,507 feeds/s. Failed calls were not recorded.
+
+| Runs 1; 2; 3 | 9e84cc87 | 2d44d088 |
+|---|--:|--:|
+| Wait of the vCPUs for the host, s | 0.2; **64**; 0.3 | **84**; 0.2; 0.2 |
+| Writes/s | 39,311; 30,193; 34,940 | 29,182; 37,462; 38,126 |
+| Read p99, ms | 20; 35; 27 | 37; 23; 23 |
+| Write p99, s | 0.8; 2.0; 4.1 | 2.9; 1.9; 3.3 |
+| Cores | 6.96; 7.01; 7.10 | 6.68; 7.07; 7.08 |
+
+The new medians are within the old ranges. Each version's slowest run had a contended host. The ranges would hide a loss of a few percent, and one voter does not show a cost of forwarding or voting.
+
 ## Three sizes
 
 Commit 8327606e, on an idle AMD EPYC guest, with 65 B a document. The three loads ran at once. Each size then had two runs of 26 s of warm-up and 20 s, at 2,500 feeds/s and 20,000 writes/s, and each ended with `kill -9`.
