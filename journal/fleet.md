@@ -315,3 +315,11 @@ The reports `1000-*` and `60-faults` are of commit 15f20b05, and the others of 9
 - In `1000-faults`: the first new leader lost the leadership as the 300 returned. Nearly all failed writes were refused in the 8 s after that restart.
 - With 60 voters, hosts took 0.8 to 1.1 cores from the average replica, and about 3 from the slowest tenth. Those fall behind, and their feeds move to the others, which then execute fewer writes.
 - All failed reads are those of 3 to 10 generators, whose own p99 is seconds. Inside the replicas, up to second 200, 97.6% of the queries of `60-memory-64` and 99.1% of those of `60-memory-192` took under 51 ms.
+
+## The faults at 60 voters, repeated
+
+**Question.** `60-faults` is of release 39b53940. Since then writes became cheaper, a bare quorum's blocks follow the median voter's cost, and a needed voter chooses between replay and state sync differently.
+At the same load and with the same faults, does a certificate now come within 3 s, do at most 0.1% of the calls fail, and is every answer and acknowledged write right? If not, is the cause the backlog of a voter that the quorum needs?
+
+One machine cannot answer it: the load takes about 400 cores, and the earlier miss came from machines of unequal speed. The smallest cluster is the earlier one, with 60 replicas of 8 cores and 90 generators of 4.
+Each replica's heights, CPU time and steal time are sampled every second. The sides of the partition are chosen by index.
