@@ -133,6 +133,7 @@ func (o *Outbox) Cancel(sequence uint64) error {
 }
 
 // Restart continues a diverged outbox under a new position. Flush then applies each pending entry, also one that a copy of the storage has applied.
+// It does nothing while outcomes await their delivery, which is never the case after ErrOutboxDiverged.
 func (o *Outbox) Restart(ctx context.Context) error {
 	return o.runAsSender(ctx, func() error {
 		return o.session.storage.RunLocked(func() error { return o.records.UpdateHead((*storage.OutboxHead).RenewPosition) })

@@ -48,13 +48,10 @@ func (o *Outbox) deliverOutcomes(handleOutcome func(OutboxOutcome) error) (isEmp
 			first = entry
 			return false
 		})
-		if err != nil || first == nil || head.Finished == nil {
+		if err != nil || first == nil || len(head.Finished) == 0 {
 			return first == nil, err
 		}
-		outcome := OutboxOutcome{OutboxEntry: OutboxEntry{first.Sequence, string(first.Label)}}
-		if first.Sequence == head.Finished.Sequence {
-			outcome.Reason, outcome.OperationIndex = head.Finished.Reason, head.Finished.OperationIndex
-		}
+		outcome := OutboxOutcome{OutboxEntry{first.Sequence, string(first.Label)}, head.Finished[0].Reason, head.Finished[0].OperationIndex}
 		if handleOutcome != nil {
 			if err := handleOutcome(outcome); err != nil {
 				return false, err
@@ -192,10 +189,10 @@ func (f *outboxFlush) sendRequest(ctx context.Context, request []*submission) {
 func (f *outboxFlush) recordResults(ctx context.Context, request []*submission, positions []storage.OutboxPosition, hasOperations bool) error {
 	index := slices.IndexFunc(request, func(sent *submission) bool { return sent.err != nil })
 	if index < 0 {
-		return f.recordPosition(positions[len(request)-1])
+		return f.recordPositions(positions[:len(request)])
 	}
 	if index > 0 {
-		if err := f.recordPosition(positions[index-1]); err != nil {
+		if err := f.recordPositions(positions[:index]); err != nil {
 			return err
 		}
 	}
@@ -227,11 +224,16 @@ func isRejectionOfEntry(rejected *RejectedError) bool {
 	return rejected.Reason == write.TooExpensive.String() || rejected.OperationIndex > 0 && !isTemporary
 }
 
-func (f *outboxFlush) recordPosition(reached storage.OutboxPosition) error {
-	return f.recordProgress(&storage.OutboxProgress{Sequence: reached.Sequence, Reason: reached.Reason, OperationIndex: reached.OperationIndex, Position: reached.Encode()})
+// recordPositions finishes the first pending entries, each of which has left its element of positions.
+func (f *outboxFlush) recordPositions(positions []storage.OutboxPosition) error {
+	finished := make([]storage.OutboxProgress, len(positions))
+	for index, position := range positions {
+		finished[index] = storage.OutboxProgress{Reason: position.Reason, OperationIndex: position.OperationIndex, Position: position.Encode()}
+	}
+	return f.recordProgress(finished...)
 }
 
-func (f *outboxFlush) recordProgress(finished *storage.OutboxProgress) error {
+func (f *outboxFlush) recordProgress(finished ...storage.OutboxProgress) error {
 	return f.session.storage.RunLocked(func() error {
 		return f.records.UpdateHead(func(head *storage.OutboxHead) { head.Finished = finished })
 	})
@@ -270,16 +272,17 @@ func (f *outboxFlush) followPosition(ctx context.Context, isAccountDeleted bool)
 	value, isFound := values[f.head.PositionName]
 	if isUnchanged := bytes.Equal(value, f.head.Position); isAccountDeleted && (isUnchanged || !isFound) {
 		// No attempt can apply any more, and no skip either.
-		return f.recordProgress(&storage.OutboxProgress{Sequence: f.head.First, Reason: write.AccountDeleted.String(), Position: f.head.Position})
+		return f.recordProgress(storage.OutboxProgress{Reason: write.AccountDeleted.String(), Position: f.head.Position})
 	} else if isUnchanged {
 		return nil
 	}
 	reached, decodeErr := storage.DecodeOutboxPosition(value)
 	var expected storage.OutboxPosition
+	var positions []storage.OutboxPosition
 	previous := f.head.Position
 	head, err := f.visitEntries(func(entry *storage.OutboxEntry) bool {
 		expected = storage.NewOutboxPosition(previous, entry)
-		previous = expected.Encode()
+		positions, previous = append(positions, expected), expected.Encode()
 		return entry.Sequence < reached.Sequence
 	})
 	if err != nil {
@@ -289,5 +292,6 @@ func (f *outboxFlush) followPosition(ctx context.Context, isAccountDeleted bool)
 		return fmt.Errorf("%w: the cluster's position %q, at entry %d, does not follow from the stored entries %d to %d",
 			ErrOutboxDiverged, head.PositionName, reached.Sequence, head.First, head.Next-1)
 	}
-	return f.recordPosition(reached)
+	positions[len(positions)-1] = reached
+	return f.recordPositions(positions)
 }

@@ -29,7 +29,8 @@ Two cases remain `invalid_document`, as they were: neither schema matches, or an
 | Entries are finished | The head, before their delivery | Delivery needs no network, and no position, which the deletion of an account erases |
 | An entry is rejected | The entry, before its skip | The skip is not sent behind a request that uses up the write limit |
 
-The head's `position` still advances only with the removal of the last finished entry. Advancing it at once needs no new field, but 39b53940 would apply the undelivered entries of such a head again.
+The head's `position` advances with the removal of each entry. Advancing it at once needs no new field, but 39b53940 would apply the undelivered entries of such a head again.
+Advancing it only with the last finished entry was built first, and [had that effect too](bugs/outbox-diverged-falsely-in-the-previous-sdk.md).
 
 ## The size of a request
 

@@ -3,6 +3,7 @@ package sdk
 import (
 	"crypto"
 	"crypto/elliptic"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,8 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/client/storage"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 	"github.com/proofjoin/proofjoin/social"
 )
 
@@ -198,4 +201,52 @@ func TestDamagedEntryDoesNotStopTheOthers(t *testing.T) {
 		}
 		requireOutcomes(t, outbox, cluster.admin, "a  0", " damaged 0", " damaged 0", "d  0")
 	})
+}
+
+// dropNewHeadFields leaves of the outbox's head what the SDK of release 39b53940 reads, and saves again.
+func dropNewHeadFields(t *testing.T, backend *memoryStorage) {
+	t.Helper()
+	name := fmt.Sprintf("outbox-%.16x", sha256.Sum256([]byte("admin")))
+	records := storage.Records{Backend: backend, ClusterID: certificate.ClusterID(backend.values[name][1:])}
+	var head struct {
+		PositionName string `json:"position_name"`
+		First        uint64 `json:"first"`
+		Next         uint64 `json:"next"`
+		Position     []byte `json:"position"`
+	}
+	_, err := records.LoadJSON(name, &head)
+	requireSuccess(t, err)
+	requireSuccess(t, records.SaveJSON(name, &head))
+}
+
+func TestHeadWithUndeliveredOutcomesIsValidForRelease39b53940(t *testing.T) {
+	outcomes := []string{"a  0", "b  0", "c  0", "d  0", "canceled canceled 0", "e  0", "f  0"}
+	for deliveredCount := range outcomes {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d delivered, Restart %t", deliveredCount, restarts), func(t *testing.T) {
+				simulate(t, func(t *testing.T, cluster *fakeCluster) {
+					backend := newMemoryStorage()
+					outbox := getOutbox(t, cluster.startApp(backend, proofjoin.Options{}))
+					for _, outcome := range outcomes {
+						// The condition rejects an entry that is repeated.
+						label := strings.Fields(outcome)[0]
+						if sequence := enqueue(t, outbox, label, putProfile(label, label).IfAbsent()); label == "canceled" {
+							requireSuccess(t, outbox.Cancel(sequence))
+						}
+					}
+					requireClass(t, outbox.Flush(t.Context(), cluster.admin, func(outcome proofjoin.OutboxOutcome) error {
+						if outcome.Sequence > uint64(deliveredCount) {
+							return errDiskFull
+						}
+						return nil
+					}), errDiskFull)
+					if restarts {
+						requireSuccess(t, outbox.Restart(t.Context()))
+					}
+					dropNewHeadFields(t, backend)
+					requireOutcomes(t, outbox, cluster.admin, outcomes[deliveredCount:]...)
+				})
+			})
+		}
+	}
 }

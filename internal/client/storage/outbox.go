@@ -16,6 +16,9 @@ import (
 
 // OutboxHead is the record that lists the entries of an outbox. Saving it is the commit of each change: an entry is
 // saved before the head lists it, and deleted after the head has passed it.
+//
+// Invariant: without Finished, the head is that of an outbox whose last attempts have unknown outcomes. So an SDK that ignores
+// or drops that field, as release 39b53940 does, derives the outcomes from the cluster's position and repeats no entry.
 type OutboxHead struct {
 	// PositionName is random, and names the outbox's position in the cluster.
 	PositionName string `json:"position_name"`
@@ -24,24 +27,23 @@ type OutboxHead struct {
 	Next  uint64 `json:"next"`
 	// Position is the value that the entry before First left. It is empty before the first entry.
 	Position []byte `json:"position"`
-	// Finished, unless nil, has the proven outcomes that still await their delivery.
-	Finished *OutboxProgress `json:"finished,omitempty"`
+	// Finished has the proven outcomes that still await their delivery, of the entries from First on.
+	Finished []OutboxProgress `json:"outcomes,omitempty"`
 }
 
-// OutboxProgress says that the entry Sequence has the outcome Reason, and that the pending entries before it were applied.
+// OutboxProgress is the outcome of one entry. Reason is empty if it was applied.
 type OutboxProgress struct {
-	Sequence       uint64 `json:"sequence"`
 	Reason         string `json:"reason,omitempty"`
 	OperationIndex int    `json:"operation_index,omitempty"`
-	// Position is the value that the entry Sequence left.
+	// Position is the value that the entry left.
 	Position []byte `json:"position"`
 }
 
-// RenewPosition makes the unfinished entries the first of a new position.
+// RenewPosition makes the pending entries the first of a new position. It does nothing while one is finished, because only the
+// present position proves that.
 func (h *OutboxHead) RenewPosition() {
-	h.PositionName, h.Position = "outbox-"+rand.Text(), nil
-	if h.Finished != nil {
-		h.Finished.Position = nil
+	if len(h.Finished) == 0 {
+		h.PositionName, h.Position = "outbox-"+rand.Text(), nil
 	}
 }
 
@@ -220,12 +222,10 @@ func (o Outbox) RemoveFirst(sequence uint64) error {
 	head, err := o.LoadHead()
 	if err != nil {
 		return err
-	} else if head.First != sequence || head.Finished == nil {
+	} else if head.First != sequence || len(head.Finished) == 0 {
 		return fmt.Errorf("%w: the first entry of %q changed from %d to %d while it was sent, expected no other handle of the storage", ErrInvalid, o.name, sequence, head.First)
 	}
-	if head.First++; sequence == head.Finished.Sequence {
-		head.Position, head.Finished = head.Finished.Position, nil
-	}
+	head.First, head.Position, head.Finished = sequence+1, head.Finished[0].Position, head.Finished[1:]
 	if err := o.SaveHead(head); err != nil {
 		return err
 	}
