@@ -17,8 +17,8 @@ import (
 
 const (
 	purgeRecordVersion = 1
-	// purgeRetryDelay is the pause after a failed purge, such as on a full disk. It doubles with each further one, up to
-	// config.Settings.PurgeInterval, because a purge that lasting damage fails still rewrites the index.
+	// purgeRetryDelay is the pause after a failed purge, such as on a full disk. It does not grow with further failures, because
+	// it bounds how long a taken-down document stays after their cause has ended.
 	purgeRetryDelay = time.Minute
 )
 
@@ -54,17 +54,14 @@ func (p *pipeline) purgeTakedowns(ctx context.Context) error {
 	if err != nil {
 		r.logger.Warn("ignored the record of the last purge", "error", err)
 	}
-	for delay := purgeRetryDelay; p.waitForPurgeCheck(ctx); {
+	for p.waitForPurgeCheck(ctx) {
 		root := p.latest.Load()
 		if !r.isPurgeDue(last.Time, root.Header.Time()) {
 			continue
 		}
 		if last, err = p.purgeUpTo(ctx, root, last); err != nil && ctx.Err() == nil {
 			r.logger.Error("purge failed", "error", err)
-			sleep(ctx, delay)
-			delay = max(min(2*delay, time.Duration(r.settings.PurgeInterval)), purgeRetryDelay)
-		} else {
-			delay = purgeRetryDelay
+			sleep(ctx, purgeRetryDelay)
 		}
 	}
 	return nil

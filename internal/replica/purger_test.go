@@ -2,11 +2,19 @@ package replica
 
 import (
 	"context"
+	"log/slog"
+	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/proofjoin/proofjoin/internal/replica/config"
+	"github.com/proofjoin/proofjoin/internal/replication/membership"
+	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/certificate"
 )
 
 func TestMembersStartTheirPurgesAtEqualDistances(t *testing.T) {
@@ -47,6 +55,30 @@ func TestPipelinesThatEndWithinTheCheckpointIntervalStillCheckForAPurge(t *testi
 		}
 		if checkCount < 3 || checkCount > 4 {
 			t.Errorf("%d checks have started in %v, expected 3 or 4", checkCount, pipelineCount*lifetime)
+		}
+	})
+}
+
+// The snapshot of a released store cannot be pinned, which fails each purge.
+func TestFailedPurgeStartsAgainEachMinute(t *testing.T) {
+	closed, err := store.Open("", store.Options{FS: vfs.NewMem()})
+	requireNoError(t, err)
+	requireNoError(t, closed.Close())
+	requireNoError(t, closed.ReleaseCache(t.Context()))
+	synctest.Test(t, func(t *testing.T) {
+		const minuteCount = 24 * 60
+		var log strings.Builder
+		r := &Replica{logger: slog.New(slog.NewTextHandler(&log, nil)), config: &config.Replica{}}
+		r.settings = config.Settings{CheckpointInterval: config.Duration(30 * time.Second), PurgeInterval: config.Duration(6 * time.Hour)}
+		r.paths.Purged = filepath.Join(t.TempDir(), "purged.json")
+		r.roster.Store(&membership.Roster{})
+		p := &pipeline{replica: r}
+		p.latest.Store(&Root{Header: certificate.Header{Timestamp: time.Now().UnixMicro()}, Snapshot: closed.Latest()})
+		ctx, cancel := context.WithTimeout(t.Context(), minuteCount*time.Minute)
+		defer cancel()
+		requireNoError(t, p.purgeTakedowns(ctx))
+		if failureCount := strings.Count(log.String(), "purge failed"); failureCount != minuteCount {
+			t.Errorf("%d purges have failed in %d minutes, expected one in each", failureCount, minuteCount)
 		}
 	})
 }
