@@ -11,4 +11,4 @@ A nested directory below an unreadable one also failed once, and then succeeded.
 
 **Cost.** A directory directly below an unreadable one may not survive a power loss.
 
-**Test.** `TestCreateDirectorySucceedsOnlyIfThePathThenExists`. The unreadable parent has none, because the tests may run as root.
+**Test.** `TestCreateDirectorySucceedsOnlyIfThePathThenExists`, and `TestCreateDirectorySucceedsInAnUnreadableParent`, which as root changes the user id of its thread.
