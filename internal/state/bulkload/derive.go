@@ -87,6 +87,9 @@ func deriveTrees(ctx context.Context, directory string, dataSchema *schema.Schem
 		onViolation: options.OnViolation, activityPart: options.activityPart, storedBytesTrees: options.storedBytesTrees,
 		pool: extsort.NewPool(directory, cmp.Or(options.SortBufferBytes, defaultSortBufferBytes)), passSlots: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
+	if options.stored != nil { // A check shares its disk with a replica's files, and perhaps with running replicas.
+		d.pool.KeepSpaceFree()
+	}
 	for _, collection := range dataSchema.Collections {
 		t := &table{Collection: collection, documents: d.pool.NewSorter(), embedded: d.pool.NewSorter(), pins: d.pool.NewSorter(), pinTiers: d.pool.NewSorter()}
 		t.awaitEmbedded = sync.OnceValue(func() error { return runEach(t.Embedded, d.deriveEmbedded) })

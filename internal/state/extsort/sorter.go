@@ -10,13 +10,16 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -28,6 +31,9 @@ type Pool struct {
 	// sortSlots holds one token for each buffer that is being sorted.
 	sortSlots chan struct{}
 	buffers   sync.Pool
+	// minFreeBytes is 0 without a call of KeepSpaceFree. writingBytes bounds the size of the runs that are being written.
+	minFreeBytes int64
+	writingBytes atomic.Int64
 }
 
 // NewPool returns a pool whose buffers hold about bufferBytes and whose files are in directory.
@@ -35,6 +41,19 @@ func NewPool(directory string, bufferBytes int) *Pool {
 	pool := &Pool{directory: directory, bufferBytes: bufferBytes, sortSlots: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	pool.buffers.New = func() any { return new(buffer) }
 	return pool
+}
+
+// KeepSpaceFree makes a run fail with syscall.ENOSPC before it takes the last GiB of its disk, or the last half of what is free now
+// if that is less. Other programs may need that space. Call it before the first record is added.
+func (p *Pool) KeepSpaceFree() { p.minFreeBytes = min(p.measureFreeBytes()/2, 1<<30) }
+
+// measureFreeBytes returns math.MaxInt64 for a file system that reports no size.
+func (p *Pool) measureFreeBytes() int64 {
+	usage, err := vfs.Default.GetDiskUsage(p.directory)
+	if err != nil || usage.TotalBytes == 0 {
+		return math.MaxInt64
+	}
+	return int64(min(usage.AvailBytes, math.MaxInt64))
 }
 
 // Sorter is a set of records. Write it through Writers, close them, and then read it any number of
@@ -179,6 +198,11 @@ func (s *Sorter) appendRun(b *buffer) (err error) {
 	runBytes := 0
 	for _, record := range b.records {
 		runBytes += int(record.keyBytes+record.valueBytes) + 3*binary.MaxVarintLen32
+	}
+	neededBytes := s.pool.writingBytes.Add(int64(runBytes)) + s.pool.minFreeBytes
+	defer s.pool.writingBytes.Add(-int64(runBytes))
+	if freeBytes := s.pool.measureFreeBytes(); s.pool.minFreeBytes > 0 && freeBytes < neededBytes {
+		return fmt.Errorf("%w: %d bytes are free, expected %d, of which %d stay free", syscall.ENOSPC, freeBytes, neededBytes, s.pool.minFreeBytes)
 	}
 	output, offset := bufio.NewWriterSize(s.file, min(runBytes, 1<<18)), s.fileBytes
 	var previousKey []byte

@@ -7,6 +7,7 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
@@ -121,6 +122,10 @@ func checkReplica(ctx context.Context, replicaDirectory string, output, progress
 		},
 	})
 	finishProgress()
+	if errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("the indexes and the log were not checked, because the disk has too little space to sort the documents; "+
+			"free space there, or check a copy of this directory on a larger disk: %w", err)
+	}
 	if err != nil {
 		return err
 	}
