@@ -57,8 +57,13 @@ func (f *faultInjector) delayBlock(ctx context.Context, timestamp int64) {
 	}
 }
 
+// delayTransition ends early if TransitionDelay is lowered meanwhile.
 func (f *faultInjector) delayTransition(ctx context.Context) {
-	sleep(ctx, f.faults.Load().TransitionDelay)
+	for start := time.Now(); time.Since(start) < f.faults.Load().TransitionDelay; {
+		if !sleep(ctx, faultsPollInterval) {
+			return
+		}
+	}
 }
 
 func (f *faultInjector) delayCheckpoint(ctx context.Context) {

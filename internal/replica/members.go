@@ -171,6 +171,16 @@ func (r *Replica) updatePeers(settledCount int) error {
 	return r.network.SetPeers(peers)
 }
 
+// settleCompletedChanges settles the changes that both the roster and a committed Raft configuration show to be over. An earlier
+// release may have recorded the next change during a replacement, whose outgoing voter is needed until the joint configuration ends.
+func (r *Replica) settleCompletedChanges(committed consensus.Membership) error {
+	completedCount := int(committed.ChangeCount)
+	if committed.IsJoint() {
+		completedCount--
+	}
+	return r.updatePeers(min(r.roster.Load().GetSettledChangeCount(), completedCount))
+}
+
 // settleChanges disconnects each removed member, at least removalDelay after the voters that
 // remain have certified a header.
 func (p *pipeline) settleChanges(ctx context.Context) error {

@@ -72,6 +72,9 @@ func (r *Replica) runPipeline(ctx context.Context, node *consensus.Node, store *
 	if err := r.recordGenesis(store); err != nil {
 		return err
 	}
+	if err := r.settleCompletedChanges(store.metadata.Position.Membership); err != nil {
+		return err
+	}
 	certificates, err := r.openCertificates()
 	if err != nil {
 		return err

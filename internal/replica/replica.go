@@ -158,7 +158,7 @@ func New(options Options) (*Replica, error) {
 	r.builder.replica = r
 	r.reclaimer.stateReserve, r.reclaimer.logReserve = reserveFile{r.paths.State}, reserveFile{r.paths.Log}
 	r.rosterFollower = newRosterFollower(r)
-	r.settledChangeCount = roster.GetSettledChangeCount()
+	r.settledChangeCount = roster.GetCompletedChangeCount()
 	r.leadership.Store(&leadership{replaced: make(chan struct{})})
 	r.setCondition(api.Starting, "")
 	if r.keys, err = loadOwnKeys(options.Directory, roster, options.Config.Index); err != nil {

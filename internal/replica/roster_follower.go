@@ -206,12 +206,7 @@ func (f *rosterFollower) ReceiveIntroduction(data []byte, isFromPeer bool) {
 		case f.extended <- struct{}{}:
 		default:
 		}
-		// An earlier release may have recorded the next change during a replacement, whose outgoing voter is needed until its end.
-		completedCount := int(proven.Metadata.Position.Membership.ChangeCount)
-		if proven.Metadata.Position.Membership.IsJoint() {
-			completedCount--
-		}
-		err = r.updatePeers(min(r.roster.Load().GetSettledChangeCount(), completedCount))
+		err = r.settleCompletedChanges(proven.Metadata.Position.Membership)
 	}
 	if err != nil {
 		r.logger.Warn("cannot update the roster", "error", err)

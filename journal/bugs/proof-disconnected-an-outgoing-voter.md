@@ -11,6 +11,7 @@ and waited for its answer to the start-up check. The cluster halted.
 
 **Cost.** None.
 
-**Test.** `TestIncomingVoterThatStartsLateCompletesTwoReplacements`. It cannot force the proof to come before the replica's own request for certificates, so it failed in only 1 of 4 runs without the fix. With it, 20 of 20 passed.
+**Test.** `TestIncomingVoterThatStartsLateCompletesTwoReplacements`. Its first version let the replica's own request for the certificate race with the proof, and failed in only 1 of 4 runs without the fix. It now holds that request's result
+until the proof has come, and the outgoing voter is down meanwhile. Without the fix it failed 16 of 16 runs.
 
-**Still open.** By the code, a replica that restarts in that state takes the first change as settled too, from its `members.json`. That was not run.
+[A restart had the same effect](restart-disconnected-an-outgoing-voter.md).

@@ -49,17 +49,27 @@ func TestIncomingVoterThatStartsLateCompletesTwoReplacements(t *testing.T) {
 	t.Parallel()
 	checkRestoreOfTwoReplacements(t, func(f *fixture) {
 		f.waitForStatus(1, "has certified the end of its epoch", func(status api.Status) bool { return status.Epoch == 1 })
-		// The proof then often precedes the answer of voter 0, and the execution of the same changes.
-		f.Replicas[0].Pause()
-		requireNoError(t, errors.Join(f.Replicas[2].SetFaults(config.Faults{ExecutionDelay: 4 * time.Second}), f.Replicas[2].Start()))
-		f.waitForStatus(2, "has the certificate of the first epoch's end", func(api.Status) bool {
-			roster, err := membership.LoadRoster(f.getRosterPath(2))
-			return err == nil && len(roster.EpochCertificates) > 0
-		})
-		requireNoError(t, f.Replicas[2].SetFaults(config.Faults{}))
-		f.Replicas[0].Resume()
+		// Only a proof can then give it that certificate, and the answer of voter 0 comes later.
+		f.Replicas[0].Kill()
+		requireNoError(t, errors.Join(f.Replicas[2].SetFaults(config.Faults{TransitionDelay: time.Hour}), f.Replicas[2].Start()))
+		f.waitUntilLogContains(2, "learned of membership changes from a proof")
+		requireNoError(t, errors.Join(f.Replicas[2].SetFaults(config.Faults{}), f.Replicas[0].Start()))
 		f.startReplicas(3)
 		f.waitUntilVoting(2)
+	})
+}
+
+// The members.json of voter 1 has the first epoch's end and a later change, while the joint configuration still needs voter 0.
+func TestVoterThatRestartsCompletesTwoReplacements(t *testing.T) {
+	t.Parallel()
+	checkRestoreOfTwoReplacements(t, func(f *fixture) {
+		f.waitForStatus(1, "has stored the certificate of the first epoch's end", func(api.Status) bool {
+			roster, err := membership.LoadRoster(f.getRosterPath(1))
+			return err == nil && len(roster.EpochCertificates) > 0
+		})
+		f.Replicas[1].Kill()
+		requireNoError(t, f.Replicas[1].Start())
+		f.startReplicas(2, 3)
 	})
 }
 

@@ -39,11 +39,23 @@ func (r *Roster) GetCertifiedChangeCount() int {
 	return len(r.Changes)
 }
 
-// GetSettledChangeCount returns a number of changes whose removed members are certainly not needed. The
+// GetSettledChangeCount returns a number of changes whose removed members have nothing left to sign. The
 // last change never counts, because the other replicas may not have stored its certificate. The member
 // commands record a change only after the previous one has taken effect.
 func (r *Roster) GetSettledChangeCount() int {
 	return min(max(len(r.Changes)-1, 0), r.GetCertifiedChangeCount())
+}
+
+// GetCompletedChangeCount is GetSettledChangeCount, limited to the changes whose removed members Raft no longer needs
+// either. A replacement's certificate precedes the end of its joint configuration, which only the next certificate proves.
+func (r *Roster) GetCompletedChangeCount() int {
+	count, ends := r.GetSettledChangeCount(), r.ListEpochEnds()
+	if certifiedCount := min(len(r.EpochCertificates), len(ends)); certifiedCount > 0 {
+		if index := ends[certifiedCount-1].ChangeIndex; r.Changes[index].Replaces != nil {
+			return min(count, index)
+		}
+	}
+	return count
 }
 
 // AddTransitions appends the certificates that r lacks. transitions starts at epoch 0.
