@@ -261,7 +261,7 @@ func (r *Replica) acceptForwarded(message relay.Message, writes [][]byte, accept
 		accept()
 		return
 	}
-	r.intake.nonVoters.add(nonVoterMessage{writes: writes, byteCount: int64(len(message.Payload)), finish: func(isValid bool) {
+	r.intake.nonVoters.add(message.From, &nonVoterMessage{writes: writes, byteCount: int64(len(message.Payload)), finish: func(isValid bool) {
 		if isValid {
 			accept()
 		} else {

@@ -56,8 +56,9 @@ type intake struct {
 
 func newIntake(clusterID certificate.ClusterID, keyCacheBytes int64) *intake {
 	verifier := write.NewVerifier(clusterID[:], keyCacheBytes)
+	signatures := newSignatureQueue(verifier.VerifySignatures)
 	return &intake{
-		clusterID: clusterID, verifier: verifier, signatures: newSignatureQueue(verifier.VerifySignatures), nonVoters: newNonVoterQueue(verifier, minQueueBytes),
+		clusterID: clusterID, verifier: verifier, signatures: signatures, nonVoters: newNonVoterQueue(verifier, minQueueBytes, signatures.workerCount*workerBatchSize),
 		verified: make(map[signaturePrefix][]byte), unauthorized: rate.NewLimiter(unauthorizedRate, unauthorizedBurst),
 	}
 }
