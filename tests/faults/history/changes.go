@@ -106,7 +106,7 @@ func (c *checker) checkChangeDelay(height uint64, end Time) {
 	}
 	delay := max(end.Sub(first.End), 0)
 	if c.report.ChangeDelay.add(delay); delay > maxNotificationDelay {
-		c.addViolation(RuleChangeStream, first.End, end, "the follower got the change at height %d after %v, expected at most %v", height, delay, maxNotificationDelay)
+		c.addViolation(RuleChangeDelay, first.End, end, "the follower got the change at height %d after %v, expected at most %v", height, delay, maxNotificationDelay)
 	}
 }
 

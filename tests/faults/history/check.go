@@ -28,6 +28,7 @@ const (
 	RuleAvailability    Rule = "6 availability"
 	RuleFailover        Rule = "6 failover"
 	RuleChangeStream    Rule = "change stream"
+	RuleChangeDelay     Rule = "change delay"
 	RuleWatch           Rule = "watch"
 	RuleAccountDeletion Rule = "account deletion"
 	RuleSchemaChange    Rule = "schema change"

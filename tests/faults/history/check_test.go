@@ -236,7 +236,7 @@ func TestCheckFindsEachSeededViolation(t *testing.T) {
 		{"page hides that a change follows", []Rule{RuleChangeStream}, func(h *History) { postponeChange(h, 99, false) }},
 		{"put has a document that is gone at its page's height", []Rule{RuleChangeStream}, func(h *History) { postponeChange(h, 101, true) }},
 		{"change arrives after 21.9 s", nil, func(h *History) { h.ChangePages[99].End = getBlockTime(319) }},
-		{"change arrives after 22.1 s", []Rule{RuleChangeStream}, func(h *History) { h.ChangePages[99].End = getBlockTime(321) }},
+		{"change arrives after 22.1 s", []Rule{RuleChangeDelay}, func(h *History) { h.ChangePages[99].End = getBlockTime(321) }},
 		{"stream puts a document without a receipt", []Rule{RuleChangeStream}, func(h *History) { addChange(h, 100, "posts/other", true) }},
 		{"stream deletes an absent document", []Rule{RuleChangeStream}, func(h *History) { addChange(h, 100, "posts/other", false) }},
 		{"watch yields after 22 s", nil, func(h *History) { addWatch(h, 200, 420, 600) }},
@@ -284,6 +284,21 @@ func TestViolationNamesItsFaultAndStalls(t *testing.T) {
 		if !strings.Contains(report.String(), expected) {
 			t.Errorf("the report lacks %q:\n%s", expected, report)
 		}
+	}
+}
+
+func TestLateChangesDoNotHideAWrongOne(t *testing.T) {
+	altered := newValidHistory(t)
+	for index := range maxExampleCount {
+		altered.ChangePages[99+index].End = getBlockTime(400)
+	}
+	altered.ChangePages[200].Changes[0].Value = "1"
+	report, err := Check(altered)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(report.String(), "the page at height") {
+		t.Errorf("the report lacks the wrong change:\n%s", report)
 	}
 }
 
