@@ -46,6 +46,30 @@ One run each of the same benchmark at scale 0.001, with and without the bundled 
 The review found that [first responses had grown](bugs/first-response-carried-the-declared-schema.md). The tests also passed with a window that ended a microsecond early, with a counter that was pruned
 a microsecond early, and without the offsets. `TestRateQuotaEqualsItsModelAtWindowEndsAndUnderDeferral` fails for each. No test notices a wrong payer or price of a counter, which can only defer a write.
 
+## Free operations under a backlog
+
+Since 39b53940, backlogged blocks follow each other at once, and each gave an account its `free_per_block` again: 200 operations above the limit in 1 s of blocks that are 5 ms apart, where the manual allowed 10.
+
+| Option | Verdict |
+|---|---|
+| Only the first block of each 100 ms has free operations | It needs one timestamp. But an account above its limit is then refused its only write of a minute, if that lands in an early block or is deferred to one. Under a backlog most writes would also change a counter, which is the 10.9% above |
+| Early blocks use a second counter for each account | The same 10.9%, exactly when the capacity is short |
+| The leader holds an account's writes | Replicas could not enforce it, and it delays the accounts that are within their limit |
+| Windows at multiples of 100 ms | With jitter, two blocks of the normal schedule share a window, so a steady client would lose free operations without any backlog |
+| **One leaf for each block, with a hash for each free operation of the current interval** | Chosen. Each account keeps its unused operations, whichever block its write reaches |
+
+An interval ends at `max(previous end + 100 ms, timestamp + 50 ms)`. That is the leader's `advanceDeadline`, so each block of a default schedule starts one, and `T` seconds have at most `10 T + 1.5`.
+A collision of the 8-byte hashes can only make an operation count.
+
+`BenchmarkExecute/mix` with `large-app.json` at scale 0.001 in memory, on 3 vCPUs of a shared machine, in four alternating runs. For the second row, the benchmark's blocks were 10 ms apart.
+
+| Blocks | CPU µs for a write, before | After | Units, before and after | Share of the new code in a CPU profile |
+|---|---|---|---|--:|
+| 2,000 writes, each in its own interval | 28.7, 28.5, 29.1, 30.6 | 29.2, 32.4, 28.6, 26.7 | 56.00, 56.00 | 0.4% |
+| 400 writes, ten in an interval | 28.9, 28.6, 26.8, 26.0 | 30.0, 28.6, 34.9, 27.1 | 48.63, 48.85 | 2.3% |
+
+The runs vary by more than the change, so the profile is the better figure. Each early block reads the hashes of its interval again.
+
 ## Earlier releases
 
 The commands of 57db603 parse the declared schema before each write, and refuse an unknown key. With a quota in the bundled schema, `put` and `import` would have failed on every new

@@ -132,7 +132,7 @@ func LoadSchema(snapshot *store.Snapshot) (*schema.Schema, error) {
 // ListUnderivedTrees returns the names of the Plain trees that are neither the schema nor a function
 // of the documents. At genesis, they hold at most the status of the change stream.
 func ListUnderivedTrees() []string {
-	return []string{write.ResultsTree, usageTree, ratesTree, membershipTree, backfillTree, takedownsTree, fingerprintsTree, rulesTree, JobsTree, deletionsTree, ownersTree, segmentsTree, write.PositionsTree, changes.Tree}
+	return []string{write.ResultsTree, usageTree, ratesTree, freeOperationsTree, membershipTree, backfillTree, takedownsTree, fingerprintsTree, rulesTree, JobsTree, deletionsTree, ownersTree, segmentsTree, write.PositionsTree, changes.Tree}
 }
 
 // GetSchema returns the public schema after the last prepared block. It must not be called during Prepare.

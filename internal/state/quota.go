@@ -68,7 +68,7 @@ func (e *execution) chargeQuota(author *author, d *document, body []byte) *rejec
 	if c.Quota.MaxOperations == 0 {
 		return nil
 	}
-	if owner := author.owner; c.freeCounts[owner] < c.Quota.FreePerBlock {
+	if owner := author.owner; e.hasFreeOperation(c, owner) {
 		c.freeCounts[owner]++
 		e.undoLog = append(e.undoLog, undoRecord{revert: func() { c.freeCounts[owner]-- }})
 		return nil

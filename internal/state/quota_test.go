@@ -183,6 +183,7 @@ func TestRateQuotaEqualsItsModelAtWindowEndsAndUnderDeferral(t *testing.T) {
 	f, random, counts, statusCounts := newQuotaFixture(t, quota, options), rand.New(rand.NewPCG(2, 2)), map[window]int{}, map[write.Status]int{}
 	var blocks []recordedBlock
 	f.meterAtRandom(0, &blocks)
+	usedFreeCounts, intervalEnd := map[string]int{}, int64(0)
 	for range 200 {
 		if random.IntN(3) > 0 {
 			// executeBlock adds blockInterval.
@@ -193,8 +194,11 @@ func TestRateQuotaEqualsItsModelAtWindowEndsAndUnderDeferral(t *testing.T) {
 			account := *drawElement(random, accounts)
 			writes[index] = f.signWrite(account, slices.Repeat([]write.Operation{f.newSizedPut(account, account, 30+random.IntN(90))}, 1+random.IntN(3))...)
 		}
-		usedFreeCounts := map[string]int{}
-		for index, outcome := range f.executeBlock(writes...).Outcomes {
+		outcomes := f.executeBlock(writes...).Outcomes
+		if f.timestamp >= intervalEnd {
+			clear(usedFreeCounts)
+		}
+		for index, outcome := range outcomes {
 			account, operationCount, expected := writes[index].Account, len(writes[index].Operations), write.RateQuotaExceeded
 			if statusCounts[outcome.Result.Status]++; outcome.Result.Status == write.Pending {
 				continue
@@ -203,7 +207,9 @@ func TestRateQuotaEqualsItsModelAtWindowEndsAndUnderDeferral(t *testing.T) {
 			if counts[current]+operationCount-uncounted <= maxOperations {
 				expected = write.Applied
 				counts[current] += operationCount - uncounted
-				usedFreeCounts[account] += uncounted
+				if usedFreeCounts[account] += uncounted; uncounted > 0 && f.timestamp >= intervalEnd {
+					intervalEnd = max(intervalEnd+100_000, f.timestamp+50_000)
+				}
 			}
 			if outcome.Result.Status != expected {
 				t.Fatalf("write %d at height %d has status %v, expected %v", index, f.height, outcome.Result.Status, expected)
@@ -227,20 +233,6 @@ func TestFreeOperationsChangeNoCounter(t *testing.T) {
 	f.expectStatus(write.Applied, "ann", put, put, put)
 	f.restartMachine(state.Options{})
 	f.expectBlockStatuses([]*write.Signed{f.signWrite("ann", put), f.signWrite("ann", put)}, write.Applied, write.RateQuotaExceeded)
-}
-
-// Blocks follow each other sooner under a backlog.
-func TestKnownIssueFreeOperationsGrowWithTheRateOfBlocks(t *testing.T) {
-	t.Parallel()
-	f := newQuotaFixture(t, `"max_operations": 1, "period_seconds": 31622400, "free_per_block": 1`, state.Options{})
-	start, put := f.timestamp, f.newSizedPut("a", "ann", 30)
-	for range 20 {
-		f.timestamp += (time.Millisecond - blockInterval).Microseconds()
-		f.expectStatus(write.Applied, "ann", put)
-	}
-	if elapsed := time.Duration(f.timestamp-start) * time.Microsecond; elapsed > 100*time.Millisecond {
-		t.Errorf("the blocks span %v, expected at most one default interval", elapsed)
-	}
 }
 
 func TestQuotaIsPrivateAndNeedsRulesVersion4(t *testing.T) {

@@ -14,6 +14,7 @@ type QuotaDefinition struct {
 	MaxOperations int `json:"max_operations,omitempty"`
 	PeriodSeconds int `json:"period_seconds,omitempty"`
 	// FreePerBlock of those operations in each block are not counted, so they read and change no counter.
+	// Blocks that follow each other sooner than the default interval share them.
 	FreePerBlock int `json:"free_per_block,omitempty"`
 	// MaxStoredBytes limits the sum of the primary keys and the bodies of one owner's documents.
 	MaxStoredBytes int64 `json:"max_stored_bytes,omitempty"`
