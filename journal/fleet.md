@@ -310,7 +310,7 @@ That rehearsal's first merge named 11 lost writes. It is the false alarm describ
 
 ## Details of the reported runs
 
-The reports `1000-*` and `60-faults` are of commit 15f20b05, and the others of 94b19f90. [docs/fleet.md](../docs/fleet.md) has their tables.
+The reports `1000-*` are of commit 15f20b05, `60-faults` is of 39569b67, and the others are of 94b19f90. Commit 7988aeee has the earlier `60-faults`, which the sections above describe. [docs/fleet.md](../docs/fleet.md) has their tables.
 
 - In `1000-faults`: the first new leader lost the leadership as the 300 returned. Nearly all failed writes were refused in the 8 s after that restart.
 - With 60 voters, hosts took 0.8 to 1.1 cores from the average replica, and about 3 from the slowest tenth. Those fall behind, and their feeds move to the others, which then execute fewer writes.
@@ -318,8 +318,47 @@ The reports `1000-*` and `60-faults` are of commit 15f20b05, and the others of 9
 
 ## The faults at 60 voters, repeated
 
-**Question.** `60-faults` is of release 39b53940. Since then writes became cheaper, a bare quorum's blocks follow the median voter's cost, and a needed voter chooses between replay and state sync differently.
+**Question.** The earlier `60-faults` was made for release 39b53940. Since then writes became cheaper, a bare quorum's blocks follow the median voter's cost, and a needed voter chooses between replay and state sync differently.
 At the same load and with the same faults, does a certificate now come within 3 s, do at most 0.1% of the calls fail, and is every answer and acknowledged write right? If not, is the cause the backlog of a voter that the quorum needs?
 
 One machine cannot answer it: the load takes about 400 cores, and the earlier miss came from machines of unequal speed. The smallest cluster is the earlier one, with 60 replicas of 8 cores and 90 generators of 4.
 Each replica's heights, CPU time and steal time are sampled every second. The sides of the partition are chosen by index.
+
+**Method.** One run of 39569b67, for 116 core-hours, after a rehearsal with 4 replicas for 3. Replicas 26 to 34 and the leader, 10, lost power, and 30 also its disk. The larger side was 0 to 30, so it needed six restarted voters, the empty one among them.
+The generators were 90 of 100: two of the others had 5 to 6% steal time in a test of 25 s, and all the rest under 1%. Applying the second partition took from second 86.1 to 89.9, and healing it from 108.1 to 110.3. The merge had `--isolated-generators 88,89 --isolated-seconds 88,109 --isolation-margin 2`.
+The rehearsal had the same faults for one of four voters, at 3,300 feeds/s and 3,000 writes/s. Its longest gap was 1.0 s, and it missed no limit of the promises.
+
+**Answer.** All three hold, and the run showed no bug.
+
+| | For 39b53940 | Now |
+|---|--:|--:|
+| Longest time without a certificate | 8.0 s | 1.1 s |
+| Longest time from a proposal to a read | 9.7 s | 1.0 s |
+| Failed calls, without those of the two generators during their isolation | 514,949 of 20,155,969 | 0 of 20,159,348 |
+| Failed calls, with them | 564,790 | 40,798 |
+| Writes/s in the partition | 250 to 650 | 6,100 from second 90 to 108, with the backlog of its onset; 2,500 in the worst second |
+| Serving after the power loss | 6 to 29 s | 3.9 to 4.7 s |
+| Serving with an empty disk; its copy | 34 s; 3.4 GB in 21 s | 13.6 s; 3.0 GB in 10.8 s |
+| Answers compared; wrong | 1,800; 0 | 4,950; 0 |
+| Writes read back; lost | 848,114; 0 | 958,233; 0 |
+
+| Replicas: least, median and greatest mean | All 60, seconds 60 to 85 | The 31, seconds 93 to 107 |
+|---|--:|--:|
+| Feeds/s | 2,312; 2,510; 2,517 | 2,518; 5,101; 5,922 |
+| Busy cores of 8, with the tunnel | 2.7; 3.3; 4.8 | 3.4; 5.0; 6.0 |
+| Cores lost to the host | 0; 0.1; 2.3 | 0; 0.1; 2.5 |
+| Share of the time in the commit stage | 0.11; 0.15; 0.34 | 0.18; 0.26; 0.47 |
+
+**What the run does not show.**
+
+- **The code's share of the gain is unknown,** because the hosts differ. The average replica lost 0.2 cores to its host, against 0.8 to 1.1 in the other reported runs of 60.
+- **No needed voter had a backlog,** so [that limit](pace.md#the-gap-of-a-quorum-that-needs-a-lagging-voter-open) remains. From second 84 to 91, none of the 31 was over one block behind the fastest.
+  Before the partition, and apart from the election and the restarts, one voter served a root older than 1 s: replica 18, whose disk took 18 to 99 ms for a read from second 46 to 49. Its root became 2.7 s old, and it caught up within a second. A partition at that time would have been close to the 3 s.
+- **The partition caused no election,** because the second leader, 24, was on the larger side.
+
+**The nearest case to the earlier one** is replica 18 from second 91 to 98. It lost 3.9 to 4.2 cores to its host and its disk took 3 to 5 ms, where the earlier run's slowest had lost 4.4 at 2.5 ms and executed 3,200 writes/s.
+It cut its feeds to between 500 and 1,300 a second, executed all writes, and stayed within 5 blocks of the log. No root of the 31 was sampled at an age above 0.7 s.
+
+**The empty disk misses the target of 10 s,** though not the promise of 60 s. The copy ran at 276 MB/s with 4.3 to 6.7 cores busy, the tunnel included. Joining and replaying the 11 s of writes that had arrived meanwhile took 2.8 s, at 26,000 to 32,000 writes/s. Nothing was changed for it.
+
+**The isolated generators** failed calls until second 119, one timeout after the heal. The one that I examined had its four cores full from second 110 to 119, while it verified its backlog. The reports do not say when a failed call began.
