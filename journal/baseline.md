@@ -344,3 +344,18 @@ They end before the cleaner's steady state. No read failed. The sizes with the l
 | Resident index, MB: after 15 s of run 1; after run 2 | 280; 405 | 511; 695 | 1,187; 1,450 |
 
 The smallest state was the slowest. The fixed parts of `memory` take a larger share of it, and the same writes age it faster. The index grew by 120 to 260 MB in about 1.4 million writes, which supports the suspicion of the deltas above.
+
+## Extrapolation to 2 billion documents
+
+**Nothing in this table was measured.** It scales [runs with 20 to 100 million documents](baseline.md#three-sizes) and [the hour](long-run.md) by 20 and 200, at 2,500 feeds/s and 20,000 writes/s. It assumes that the miss rate depends only on the memory for each document.
+
+| Quantity | 2 billion | 20 billion | From |
+|---|--:|--:|---|
+| State after a load, without parity | 470 GB | 4.7 TB | 237 B a document at each size |
+| State under writes, without parity | 700 GB | 7 TB | 350 B a document |
+| `memory` | 384 GB | 3.8 TB | 192 B a document |
+| Resident index, with its deltas | 24 to 40 GB | 240 to 400 GB | 12 to 20 B a document |
+| Disk reads | 15,000/s | The same | [0.7 a write](time-use.md#sixty-voters-with-cheaper-writes) with that memory, and 2 to 3 with 64 B, which did not rise with the size |
+| Disk writes | 80 MB/s | The same | 4 KB a write; a deeper index adds to that |
+| Bulk load | 1 hour, 5 CPU hours | 9 hours, 46 CPU hours | Linear from 160 s and 834 CPU seconds for 100 million, so a lower bound |
+| Recovery, before the replay and with a cold cache | 30 to 70 s | 5 to 12 minutes | [1.2 to 1.8 s](long-run.md#the-aged-state-with-the-least-memory) to open each GB of the index |

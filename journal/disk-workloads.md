@@ -125,6 +125,6 @@ No answer was compared with the reference model. In each round of five workloads
 | `large-profiles` | 4.43 | 3.56; 4.43; 5.83 | Met, but its feeds are slower and some fail |
 
 - **The new version took more writes in all 15 pairs, but loses more of its rate after a restart.** With 20 million documents its later runs took 13 to 32% fewer writes than its first, and those of 39b53940 from 15% fewer to 11% more. Its states had also received more writes by then.
-- **In seven of those eight later runs its write p99 was 6 to 10 s**, against 2.2 to 4.7 s, and calls timed out in three. These runs do not show the cause. The commits f19689a4 and 89f5ca52 changed the handling of calls that expire in an overload afterwards, and the comparison was not repeated.
+- **In seven of those eight later runs its write p99 was 6 to 10 s**, against 2.2 to 4.7 s, and calls timed out in three. These runs do not show the cause. The commits f19689a4 and 89f5ca52 changed the handling of calls that expire in an overload afterwards, and the comparison was not repeated. The runs also precede the fixes for the probable causes of [the failed reads](admission.md#feeds-that-became-large-reads) and [the timeouts](bugs/expired-writes-hid-an-overload.md).
 - **`large-profiles` has slower feeds in every pair**, and only the new version failed any. [admission.md](admission.md#large-profiles-beside-a-write-overload) examines that.
 - The median proof is 1.6 to 1.9 times as large.

@@ -71,3 +71,7 @@ The cleaner counts the parity of live records as live. Otherwise it would clean 
 
 Damage beyond the parity, such as a lost segment or a run of over 10 sectors, still needs a peer with that version. If every voter has such damage, at different checkpoints and under writes, the cluster needs a restore.
 So it does for the segments that 39b53940 wrote, until they are rewritten. Only a shared checkpoint would close that.
+
+## The cost in a small state
+
+An append of under 10 sectors gets as many parity sectors as it has, and so doubles. Small segments have more short appends, so a state of 300 MB with documents of 45 or 126 KB is 9.6% larger with parity.

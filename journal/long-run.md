@@ -21,7 +21,9 @@ The memory was sized for the 115 million documents of a run that holds its load.
 
 ## Result
 
-[The plot](../docs/storage.md#an-hour-under-writes) has every 30 s. Sizes are those at the end of each row. The read p99 is the median over its seconds.
+![Rates, latency, disk and memory over an hour](../docs/images/long-run.svg)
+
+The plot has every 30 s. Sizes are those at the end of each row. The read p99 is the median over its seconds.
 
 | Minutes | Million documents | Writes/s | Steal, vCPUs | Read p99, ms | Reads a write | KB written a write | State, B a document | Log, GB | Index, MiB | Cache, MiB | Resident, MiB |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
