@@ -284,8 +284,12 @@ func TestEachSnapshotHasADirectoryOfLayersUntilThoseArePruned(t *testing.T) {
 		f.addSnapshot(archive.SnapshotOptions{IsFull: true, Retention: time.Microsecond})
 	}
 	requireDirectories("00000000000000000001", "00000000000000000002")
+	// A killed pruning has left the first of these, and a running snapshot has just created the second.
+	for _, name := range []string{"00000000000000000000", "00000000000000000003"} {
+		requireNoError(t, os.Mkdir(filepath.Join(f.location, "layers", name), 0o700))
+	}
 	_, err := f.archive.Prune(t.Context())
 	requireNoError(t, err)
-	requireDirectories("00000000000000000002")
+	requireDirectories("00000000000000000002", "00000000000000000003")
 	f.requireIntact()
 }

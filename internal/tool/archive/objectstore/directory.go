@@ -94,8 +94,20 @@ func (d directory) Delete(ctx context.Context, name string) error {
 	if err := configfile.SyncDirectory(filepath.Dir(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if strings.Count(name, "/") > 1 {
-		_ = os.Remove(filepath.Dir(path)) // It fails while other objects remain.
+	// The removal fails while other objects remain.
+	if strings.Count(name, "/") > 1 && os.Remove(filepath.Dir(path)) == nil {
+		removeEmptyPredecessors(filepath.Dir(path))
 	}
 	return nil
+}
+
+// removeEmptyPredecessors removes the empty directories beside path that have lower names. A killed Delete or write
+// leaves one, which no later Delete would reach. A higher name may be that of a running write. A failure only wastes space.
+func removeEmptyPredecessors(path string) {
+	entries, _ := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if entry.IsDir() && entry.Name() < filepath.Base(path) {
+			_ = os.Remove(filepath.Join(filepath.Dir(path), entry.Name()))
+		}
+	}
 }
