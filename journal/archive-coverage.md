@@ -23,6 +23,13 @@ The first plan was to require `--until-height` whenever `--height` is given for 
 The state at the start of the retention needs the snapshot before it. That snapshot and its blocks hold what was taken down up to one interval later, so the bound for takedowns grows by one interval, where there are blocks.
 Keeping both bounds needs a snapshot at the start of the retention, which the pruning would have to compute by a restore in each run. A shorter `--retention` gives the earlier bound.
 
+The two bounds conflict only if a takedown lies between a snapshot and the start of the retention, and the next snapshot lies after that start. 39b53940 kept the bound for takedowns by deleting up to a day of promised states. A second review found no way around that:
+
+| Option | Why not |
+|---|---|
+| Delete that snapshot only if its span has a takedown before the retention | A cluster with daily takedowns is back at the bug of 39b53940 |
+| Let `archive blocks --follow` prune, with a retention that ends at the newest block | It restores the bound for takedowns, but the states before the newest snapshot are then kept for less than the retention. A service that only adds objects today would delete them, from two hosts at once |
+
 ## A takedown during a drop
 
 | Option | Verdict |

@@ -76,7 +76,30 @@ it applies after a later run has finished and deleted the position, and overwrit
 | The first read | A run first tries to create the position, and reads it only after that write has failed. | Reading first. A replica that is a block behind would show the position of an import that has just finished. |
 | An earlier release's checkpoint | An error, unless `--restart`. | Converting it, which needs the guesses that this design removes. |
 
-Importing a finished file again still stops at a line that conflicts with the effect of a later one. Positions do not help there: it would need all lines to be validated against the final state.
+## Starting over at a conflicting line (open)
+
+Importing a file again stops at a line that conflicts with the effect of a later one. Such a line cannot always be applied, even in another order: a deleted account and a tombstone are permanent. So each fix leaves lines out.
+
+[`import-restart-model.py`](prototypes/import-restart-model.py) compares the policies in a model, with 2,000 valid files of 60 lines on 20 keys, 30 unique values and 20 owners, and batches of 10 lines.
+A line is *obsolete* if a later one has its key or deletes its owner. *Wrong* is a success with other documents than the file's. *Lost* is a document of the file that ends under a tombstone.
+
+| Policy | After the whole file: right, stopped, wrong | After its first half: right, stopped, wrong, lost |
+|---|---|---|
+| **Stop** (the command) | 0, 2,000, 0 | 44, 1,956, 0, 0 |
+| Skip a rejected line that its own batch replaces, which is atomic | 0, 2,000, 0 | 220, 1,780, 0, 0 |
+| Skip a rejected line that is obsolete | 1,571, 429, 0 | 1,984, 16, 0, 0 |
+| Omit all obsolete lines after the first conflict | 1,969, 31, 0 | 167, 1,733, 11, 89 |
+| Omit all obsolete lines | 2,000, 0, 0 | 152, 1,747, 15, 86 |
+| Skip any rejected line, as the record of a finished import would permit | 1,571, 0, 429 | 1,984, 0, 16, 0 |
+
+No policy finishes both cases, and the only one that finishes all repeated imports loses documents after an interrupted one. The third is the best, and was not built again:
+
+- It still stops in a fifth of the repeated imports, because a skipped line does not release its document's unique value.
+- The model has no other writer. With one, a skipped change of owner before an account's deletion [loses the document](bugs/import-omitted-lines-lost-a-document.md), so it would also have to stop there.
+- It needs a second pass over the input, which took [43 s for 5 million lines](bugs/import-could-not-start-over.md), and which a pipe does not allow.
+- The position would pass a line that was never applied. If the run then fails, and the replacing line is removed from the file, the next run succeeds without either.
+
+The stop is loud and names its line, so it stays. `TestKnownIssueImportThatStartsOverStopsAtAConflictingLine` shows it.
 
 ## Tests
 

@@ -18,6 +18,9 @@ An independent test showed three new bugs, of which two lose acknowledged writes
 
 Comparing the document's versions would stop the second, but the archive cannot tell a deliberate undoing from an accidental one. So the newest state is restored as the cluster had it, and this part stays with the open bug of a restore from a file.
 
+A second review considered applying such a takedown only if the document has not changed since the earlier restore. That keeps edits and reused keys. But a post whose mistaken takedown was undone is usually not edited,
+so each later restore would delete it for good. A mark for deliberate undoings would not help either: no stored archive has it, and a restore from a file has no flag that states the intent.
+
 **Cost.** Undoing a mistaken deletion of an account now needs `--skip-later-takedowns`.
 
 **Test.** `TestRestoreOfTheNewestStateKeepsADocumentWhoseTakedownWasUndone`, `TestRestoreRepeatsLaterDeletionsOfAccounts`.
