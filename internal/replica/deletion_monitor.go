@@ -13,7 +13,8 @@ type deletionMonitor struct{ warning atomic.Pointer[string] }
 
 func (m *deletionMonitor) addBlock(logger *slog.Logger, height uint64, effects *state.Effects) {
 	if blocked := effects.BlockedDeletion; blocked != nil {
-		warning := fmt.Sprintf("at height %d, the deletion of account %q was blocked by a document of %q that needs over %d MiB of work; lower pin_limit in the schema",
+		warning := fmt.Sprintf("at height %d, the deletion of account %q was blocked by a document of %q that needs over %d MiB of work; "+
+			"a rebuild of the pins starts if that suffices, and a lower pin_limit in the schema prevents a repetition",
 			height, blocked.Owner, blocked.Collection, state.MaxDeletionBytes>>20)
 		if m.warning.Swap(&warning) == nil {
 			logger.Warn("an account deletion is blocked", "reason", warning)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/catalog"
 	"github.com/proofjoin/proofjoin/internal/verify/activity"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -38,6 +39,29 @@ func CheckDeletionWork(previous, next *schema.Schema) error {
 		}
 	}
 	return nil
+}
+
+// planPinRebuild returns a successor of current in which each deletion from the collection with this name is within MaxDeletionBytes,
+// because writes do not maintain the pins that it would rewrite. It returns nil if current has that bound already, or if no
+// rebuild of pins gives it. See journal/large-deletions.md.
+func planPinRebuild(current *catalog.Catalog, collectionName string) *catalog.Catalog {
+	c, err := current.Active.FindCollection(collectionName)
+	if err != nil || GetMaxDeletionBytes(c) <= MaxDeletionBytes {
+		return nil
+	}
+	pins := slices.Clone(c.PinnedBy)
+	for _, embedded := range c.EmbeddedIn {
+		pins = append(pins, embedded.Collection.PinnedBy...)
+	}
+	var referrerNames []string
+	for _, p := range pins {
+		referrerNames = append(referrerNames, p.Collection.Name)
+	}
+	next, err := current.RebuildPins(referrerNames)
+	if err != nil || GetMaxDeletionBytes(next.Active.Collections[c.Number]) > MaxDeletionBytes {
+		return nil
+	}
+	return next
 }
 
 // GetMaxDeletionBytes bounds the work of a write that deletes one document of c.

@@ -78,6 +78,8 @@ type group struct {
 	readsSegments bool
 	// defersDeletion makes a step leave the document of its single item to a later step.
 	defersDeletion bool
+	// rebuildingCatalog, unless nil, makes a step only store this result of planPinRebuild.
+	rebuildingCatalog *catalog.Catalog
 	// restoredTakedowns are those of a group of Machine.ApplyTakedowns.
 	restoredTakedowns []restoredTakedown
 }

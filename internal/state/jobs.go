@@ -122,7 +122,7 @@ func (b *blockExecution) skipJobs() error {
 }
 
 // runStep retries with fewer items while the work is too far above its target. A single item has no limit but the allowance, except
-// that a deletion above MaxDeletionBytes waits until an arrayPinsJob or a schema change has made it smaller.
+// that a deletion above MaxDeletionBytes waits until an arrayPinsJob, a rebuild of pins or a schema change has made it smaller.
 func (b *blockExecution) runStep(kind jobKind) error {
 	step, maxItemBytes := group{jobKind: kind, maxWorkBytes: jobWorkFactor * b.machine.options.getStepWorkBytes()}, math.MaxInt
 	finishesDeletions := kind == schemaJob && slices.ContainsFunc(b.catalog.Running, func(task catalog.Task) bool { return task.Kind == catalog.FinishDeletions })
@@ -153,16 +153,30 @@ func (b *blockExecution) runStep(kind jobKind) error {
 			return b.deferStep(kind, prepared.meter.totalTicks)
 		}
 		if step.itemLimit == 1 {
-			if b.effects.BlockedDeletion = lastDeletion; kind == schemaJob {
-				return b.skipJobs()
-			}
-			step.defersDeletion = true
-			return b.executeWithoutLimit(step)
+			return b.deferDeletion(step, lastDeletion)
 		}
 		if step.itemLimit = max(itemLimit/jobWorkFactor, 1); step.itemLimit == 1 {
 			step.maxWorkBytes = maxItemBytes
 		}
 	}
+}
+
+// deferDeletion replaces a step whose single item has exceeded MaxDeletionBytes by deleting blocked, which may be nil. If it can start a
+// rebuild of the pins, the step is omitted, so that the next one begins with the same document and finds no pins to maintain.
+func (b *blockExecution) deferDeletion(step group, blocked *OwnedDocument) error {
+	b.effects.BlockedDeletion = blocked
+	if b.Rules >= RulesVersion5 && blocked != nil {
+		step.rebuildingCatalog = planPinRebuild(b.effects.Catalog, blocked.Collection)
+	}
+	if step.defersDeletion = true; step.jobKind != schemaJob || step.rebuildingCatalog != nil {
+		if err := b.executeWithoutLimit(step); err != nil {
+			return err
+		}
+	}
+	if step.jobKind == schemaJob {
+		return b.skipJobs()
+	}
+	return nil
 }
 
 // deferStep omits a step whose single item has exceeded the allowance after measuredTicks, and asks the leader for more.

@@ -95,6 +95,9 @@ func (b *blockExecution) executeOnLatest(g group, snapshot view) *PreparedGroup 
 	case g.skipsStep:
 		e.loadScanPosition()
 		return prepared
+	case g.rebuildingCatalog != nil:
+		e.setCatalog(g.rebuildingCatalog)
+		return prepared
 	case g.jobKind != 0:
 		e.executeStep()
 		return prepared

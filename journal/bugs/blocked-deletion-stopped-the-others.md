@@ -10,9 +10,8 @@ unrelated account. `status` and the log showed nothing.
 **Fix.** The step runs again without that deletion. An account's job goes to the end of the queue, and a scan passes the document and makes its account await the next pass.
 The replica logs the account and the collection, and `status` shows them with the remedy until no job is left. `account delete` points to `status` after 5 s.
 
-**Open.** The account itself waits for a lower `pin_limit`, and a blocked `finish_deletions` task still holds every deletion. Finishing by itself needs either an unbounded step, which the
-limit exists to prevent, or a job that removes the document's pins in steps. That job was not attempted.
+The account itself then waited for a lower `pin_limit`, until [a later fix](large-deletion-blocked-its-account.md).
 
 **Cost.** A scan repeats while one of its accounts is blocked, at the usual pace of jobs.
 
-**Test.** `TestKnownIssueDeletionAboveTheWorkLimitBlocksItsAccount` covers the fix and the open part.
+**Test.** `TestKnownIssueDeletionIsBlockedIfItsSchemaExceedsTheLimitWithoutPins` covers the fix.

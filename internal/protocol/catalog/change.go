@@ -60,10 +60,17 @@ func (c *Catalog) planChange(proposed *schema.Schema, initial State, finishesDel
 	if err := next.continueFrom(c); err != nil {
 		return nil, err
 	}
-	if len(next.encodedState) > maxStateBytes {
-		return nil, fmt.Errorf("%w: the schema and the tasks of its change have %d bytes, expected at most %d", schema.ErrInvalidSchema, len(next.encodedState), maxStateBytes)
+	if err := next.checkStateSize(); err != nil {
+		return nil, err
 	}
 	return next, nil
+}
+
+func (c *Catalog) checkStateSize() error {
+	if len(c.encodedState) > maxStateBytes {
+		return fmt.Errorf("%w: the schema and the tasks of its change have %d bytes, expected at most %d", schema.ErrInvalidSchema, len(c.encodedState), maxStateBytes)
+	}
+	return nil
 }
 
 // planner lists the tasks of next, whose Declared schema is aligned with the Active one of current.

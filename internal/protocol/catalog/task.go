@@ -233,3 +233,19 @@ func (c *Catalog) FinishScan() (*Catalog, error) {
 	next.Running = nil
 	return next, next.continueFrom(c)
 }
+
+// RebuildPins returns the catalog that removes and then builds the pins of the collections with these names, as after a change of
+// their pin_limit. Its Active schema lacks those pins. It skips a collection that has a BuildPins task, so that each one finishes.
+func (c *Catalog) RebuildPins(collectionNames []string) (*Catalog, error) {
+	next := c.clone()
+	for _, name := range collectionNames {
+		if !c.hasTask(BuildPins, name, "") {
+			next.addTask(Task{Kind: BuildPins, Collection: name})
+			next.addTask(Task{Kind: TrimEntries, Collection: name})
+		}
+	}
+	if err := next.continueFrom(c); err != nil {
+		return nil, err
+	}
+	return next, next.checkStateSize()
+}
