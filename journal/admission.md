@@ -304,3 +304,21 @@ Feeds flooded one vCPU for 25 s. Each row is one run, and none is a fix:
   An accept has no admission, and each waiting write looks up one result at each new root without a task. Both rules of lag stay, because neither was shown to be redundant:
   only `busy` moves a client to another replica, and only the halving gives a lagging voter more than a third of its disk.
 - **Not run:** a bare quorum of 31 voters under a read overload, a saturated disk, and floods over HTTP/2.
+
+## The scheduling rules
+
+| Condition | What happens |
+|---|---|
+| A worker has started 16 requests or worked for 2 ms | It lets all other work of the process run first. It may then work for as long as that took, up to 20 ms |
+| [Too many](../docs/serving.md#memory) requests are active, most of them waiting for the disk | Only a class without an active request starts one |
+| Four goroutines wait for each processor | The same, except for queries, which keep their share in a write overload |
+| A block with writes executes, in the first 40 ms after a pause of execution | A worker yields after 2 requests. Beyond one active request for each processor, another starts only while no goroutine waits |
+| Execution continues beyond those 40 ms, and no query waits for the disk | Up to three workers run for each processor, because Go divides the processors among goroutines |
+| Execution lags the newest certificate, or is far behind the log | The same, and the requests that are active at once fall with that lag. A write overload alone does not cause this on a replica of the quorum |
+| A flow has requests that have begun | They go first, and up to 20 ms ahead of other flows, so no work is wasted. One that waits 8 s for its next step is refused as `overloaded` |
+| A flow's oldest request has waited for a fifth of the time in the next row | Its newest requests go first, so those that are answered stay fast |
+| A new request has waited 0.5 s, 3 s if it has writes or looks up their results, or 8 s as a large read | It is refused as `overloaded` once another arrives in its flow, and a handshake is closed. So a burst has 8 s to drain. A long queue also extends the time up to 8 s, so that refusals do not use up the processors |
+| Execution lags the log by 0.4 s | Calls that can use another replica are refused as `busy` |
+| The replica leads more than 200 replicas for each of its processors | It answers 10 reads a second, and refuses the others as `overloaded` |
+
+A write's checks take a step for each 8 KiB, and its receipt another. A flow of large reads has one power of two of their cost.

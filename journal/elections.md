@@ -180,3 +180,33 @@ fixed, `gradual_partition` was 0.4 s slower, probably because the leader took th
 The message budget also found that a follower with a rolled-back log traded one rejection with its leader at the speed of the link. It now repeats a rejection only after a tick.
 
 These figures of cc41a0b's simulation were not repeated: a gradual partition of 400 voters had a median gap of 1.4 s and a maximum of 2.6 s, and a failover of 1,000 voters with round trips of 80 ms took 2.2 to 2.9 s.
+
+## The rules
+
+| Rule | Purpose |
+|---|---|
+| A voter ignores pre-votes until shortly before it would give up. | A faulty follower causes no election. |
+| A voter that has given up briefly accepts no blocks. | The old leader cannot make a candidate's log the shorter one. |
+| Voters campaign in an order that changes with each attempt, after a wait that grows with the logarithm of their rank. One whose execution lags or whose process keeps pausing waits longer. | Few candidates start at once, even if the first ranks have failed. |
+| A pre-vote postpones other campaigns. Of two candidates, the one with the shorter log or the later start yields. | The real vote is not split. |
+| A candidate repeats its unanswered requests. | With exactly a quorum connected, it needs every vote. |
+| A candidate that is rejected for its log nominates the voter with the longest, which campaigns at once unless its execution lags. | With exactly a quorum connected, only that log can win. |
+| A voter that has rejected a real vote gives its candidate only a short time to win. | A split vote or a shorter log costs no whole timeout. |
+| A candidate whose clock is wrong gets no vote. A voter whose clock is ahead of the leader's ignores its first transfer. | It would be replaced again. |
+| A voter whose own clock two others contradict checks no candidate's clock. If it is nominated, it may win even while its execution lags, but proposes no block and hands over. | A quorum may need its vote, or its log. |
+| The timeouts grow with each failed term. | Elections finish on slow disks. |
+
+A failover takes three disk writes in a row on each replica. The candidate requests the votes while it stores its own, and counts none before that is durable.
+Its first append has an empty block. The third write is the voter's [record of signed headers](../docs/relay.md#certificates).
+
+`consensus/library_contract_test.go` tests what the package assumes about the library beyond its documentation.
+
+## Simulated failovers at the limits
+
+- A failover takes the timeout of 1 s, three writes and four round trips. With writes of up to 500 ms on every replica and round trips of 80 ms, that is up to 2.9 s in the
+  simulation (`-run FailoverOnSlowDisks -trials 30`), so slower disks exceed 3 s. A leader's transfer saves the timeout: it stays within 2 s with writes of up to 800 ms, and exceeds 3 s in 4 of 300 runs with up to 1 s.
+- If all voters but a quorum fail at once, routes and the election settle together. With 10 to 16 voters and round trips of 80 ms, just after a period of slow links, a majority serves a block of the
+  new leader after a median of 2.1 s, and after 3.03 s in the slowest of 1,000 runs (`-run TimeLimits/bare_quorum -trials 100`).
+
+**Of 6,000 random schedules** (`-run Random -seed 201 -schedules 6000`), all pass every check. They have 1,007,299 blocks, 32,707 leaders,
+5,932 state syncs, 5,085 new Raft ids and 1,442 membership changes.

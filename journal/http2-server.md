@@ -161,3 +161,14 @@ Left as they are:
 - After GOAWAY, the socket closes 1 s after the kernel has taken the last response. A slow client that is still reading may then get a reset, and repeats the request. This is from reading the code.
 - A read whose stream is reset while it is queued still builds its proof.
 - Each renewal of an exhausted connection window wakes all of its streams, at most 256.
+
+## The figures of release 39b53940
+
+That release had another admission. The machines were shared with other load.
+
+| Load | Result | Command |
+|---|---|---|
+| Three times the capacity of a one-core replica for feeds over HTTP/2, on 1,000 and 4,000 connections | 98 to 108% and 122 to 138% of what it answers on 16 connections, with a mean latency of 7 to 9 and 20 to 24 ms | `go test ./tests/operations -run NONE -bench '^BenchmarkOverload$'`, three runs on 10 vCPUs of an Intel Xeon guest, which the clients shared |
+| CPU of a one-core replica with TLS over HTTP/1.1, with Go's HTTP/2 client, and with one that sends no window updates | A feed: 43 to 55, 70 to 90 and 53 to 56 µs. A write: 93 to 139, 106 to 222 and 91 to 116 µs. An upload and its wait: 143 to 280, 128 to 186 and 122 to 157 µs | `go test ./tests/operations -run NONE -bench Protocols -benchtime 1x`, three runs on 2 vCPUs |
+| 2,000 feeds/s of `realistic-text.json`, without and with [compression](../docs/serving.md#compression) | 38 and 25 to 27 KB a response. The replica takes 155 to 240 and 830 to 1,070 µs for each, and the generator 590 to 840 and 920 to 1,230 | `proofjoin bench --scale 0.002 [--compress-responses]`, three alternating runs of one replica on 8 vCPUs of a busy Intel guest |
+| Heap and stacks of a TLS connection, with HTTP/1.1 and HTTP/2 | 8 and 9 KB when idle, and 21 and 22 KB during a wait for a feed | `go test ./internal/server -run NONE -bench ConnectionMemory -benchtime 1x`, one run |

@@ -97,3 +97,55 @@ served again within 1 s, so the slow catch-up above was probably lack of CPU. Ag
 
 In an idle follower of a 200-process cluster, a third of the CPU time was signing and certificate verification, and a
 quarter system calls.
+
+## The routing rules
+
+- **Above 144 replicas, rows and columns are divided into sections.** A hop into another section
+  passes through one member of it, so the tree has four levels and a relay few children. Messages keep the short path from an
+  election until the first commit of its term. Until then, the leader proposes no writes, and sends a block only to the peers that fetch it.
+- **A leader of such a grid sends each block to three gateways**, the next members of its section, which share the other sections.
+  Forwarded writes also reach the leader through its section. Heartbeats and certificates use no gateway.
+- **Equal messages merge.** One payload with a list of receivers, or with a list of senders, crosses a link once. For that, a relay
+  holds acknowledgements and forwarded writes for some milliseconds, which grow with the grid.
+- **A block crosses a link once.** Later messages name it by SHA-256. A replica that lacks it fetches it from the sender
+  or another neighbor before it delivers the message. Each replica caches recent blocks, so a lagging one gets them from its relay.
+- **Failed relays are bypassed.** Each link carries a periodic status: the sender's fast links, its working links, and its distance to each row over either set. A link is
+  down when its connection closes, or after under a second of silence in either direction. Routes take up to three hops to enter a row.
+- **Detours** connect a voter to the leader where a partial partition leaves no route by rows. Each status also names the leader whose blocks its sender gets. A voter that has heard nothing from that leader
+  for 1 s, or has no route to it, attaches to such a neighbor for 30 s. Its messages then follow the path of that neighbor's blocks, in both directions.
+- **Idle links** carry a status less often, which keeps their network paths in use. A replica tests them when its messages stop, when one of its links becomes slow or fails,
+  or when its neighbors report that.
+- **Changes** of a replica's links are announced to its neighbors at a limited rate, because links also change when CPU time is short.
+- **Extra links** to members of a row open when the grid has no fast path of two hops to it, and close when they are unused.
+  Above 144 replicas, a slow path also suffices. Up to that size, one also opens to a receiver that the relay of its row cannot reach.
+
+## Copies, delays and packets in the simulation
+
+**Copies of each block with non-voters**, in simulated time, with a one-way delay of 1.5 to 3 ms and 100 MB/s per replica. `go test ./internal/replication/relay -run ShareTheBlocks -v`:
+
+| Voters + non-voters | 4 + 12 | 4 + 56 | 4 + 196 | 4 + 996 | 56 + 4 | 60 + 60 | 60 + 940 |
+|---|---|---|---|---|---|---|---|
+| The busiest voter, which is the leader, sends | 3 | 4 | 4 | 4 | 11 | 15 | 32 |
+| The busiest non-voter sends | 5 | 12 | 12 | 12 | 0 | 10 | 12 |
+
+**A slow minority, in simulated time.** All voters but a quorum get links of 250, 600 or 1,100 ms, or run for 3 ms between
+pauses of 500 to 750 ms. The times are the worst from a proposal until every fast voter serves it, in 50 runs with 12 voters and 5
+with 60. `go test ./internal/replication/consensus/simulation -run SlowMinority -trials 5 -v`:
+
+| Voters | Slow links: first 5 s | Later | Busy CPUs: first 5 s | Later | First 5 s, if the leader is slow too |
+|---|---|---|---|---|---|
+| 12 | 1.12 s | 47 ms | 1.60 s | 47 ms | 1.77 s |
+| 60 | 1.05 s | 83 ms | 1.51 s | 95 ms | 1.71 s |
+
+A leader with links of 250 ms may stay, and each block then takes 1.3 s.
+
+**Packets, in simulated time**, with 100 voters and a block of 20 KB every 140 ms: the leader sends and receives 901 a second, the
+busiest relay 385 and the median replica 60. `go test ./internal/replication/consensus/simulation -run PacketRates -v`
+
+**The leader at 5,000 writes/s, in simulated time.** [The journal](leader-cost.md) has the method and the CPU times.
+`go test ./internal/replication/consensus/simulation -run '^$' -bench LeaderCost -benchtime 6x` takes about 5 minutes:
+
+| Voters + non-voters | 60 | 250 | 1,000 | 4 + 996 |
+|---|---|---|---|---|
+| Packets a second, sent and received | 1,134 | 761 | 683 | 5,178 |
+| Those of the busiest relay | 857 | 891 | 624 | 12,191 |

@@ -36,7 +36,7 @@ they have a timer, and one fixed pass ends the sync. The log, which is far small
 
 ## An empty disk
 
-The target of 500 MB/s is missed: [docs/replication.md](../docs/replication.md#state-sync) has the runs. The receiver spends about 40 CPU seconds on 2.1 GB. In `BenchmarkTransfer` on a busy machine, one run each:
+The target of 500 MB/s is missed: [the last section](#the-measured-sizes) has the runs. The receiver spends about 40 CPU seconds on 2.1 GB. In `BenchmarkTransfer` on a busy machine, one run each:
 
 | Change | Effect |
 |---|---|
@@ -111,3 +111,26 @@ One run each, of 41 million documents from one peer with `memory` of 768 MiB to 
 | After | 141 | 142 | 173 |
 
 The last step comes near the end of the copy, and was not examined.
+
+## The measured sizes
+
+| Step | What is kept | What travels |
+|---|---|---|
+| The manifest | Each partition of the index with the same hash | About 60 bytes for each partition |
+| Two listings for each other partition | Each group of leaves, and then each leaf, with the same hash | About 13 bytes for each group, and for each leaf of the other groups |
+| A chunk for the other leaves | Each entry whose fingerprint the source finds | 6 bytes to the source for each entry of those leaves, and the changed entries back |
+
+The leader sends one chunk at a time. An idle source is also asked for the pending offer or chunks of the others, so a stalled one does not hold up the end.
+
+Four voters with `large-app.json`, in 64 B of memory for each document and 256 MiB. One was stopped during the writes, and `log_retention` was 1 s. One run each:
+
+| Missed writes | Their log | Fetched, of 1 million documents (0.2 GB) | Of 10 million (2.1 GB) | Sent, at 10 million |
+|--:|--:|--:|--:|--:|
+| 1,000 | 0.2 MB | 1.5 MB | 2.5 MB | 1.2 MB |
+| 40,000 | 7.4 MB | 26 MB | 38 MB | 21 MB |
+| 570,000 | About 105 MB | | 337 MB | 88 MB |
+
+So a sync fetches over three times as much as the replay that it replaces, and takes seconds where that takes minutes.
+
+An empty disk is bound by the CPU. A receiver on 8 vCPUs of an Intel Xeon KVM guest copied those 2.1 GB at 236 to 297 MB/s in three runs, and served a second later. Its three sources
+shared 5 vCPUs, with 500 writes/s and 100 feeds/s, whose p99 was at most 24 ms.
