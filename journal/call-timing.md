@@ -122,3 +122,7 @@ One run each on `workloads/social.json` at the scales 0.01 and 2. The command an
 | `cluster init`, `cluster load`, `check` | 512 MiB, plus 100 MiB for each core, plus 32 bytes for each document. They sort on disk, beside the state. `GOMAXPROCS` limits the cores. | 2,367 MiB for `cluster init --workload`, 544 MiB for `check` |
 | `backup`, `restore` | 128 MiB, plus 32 MiB for each core | 135 and 616 MiB |
 | `import`, `export` and the other client commands | 160 MiB whatever the size of the state, and more for a query whose response has tens of MB | |
+
+## An import with the node store
+
+`import` took 1.4 s for 43,000 documents of `workloads/social.json`, and 4 minutes and 125 MiB for the first half of 10.4 million. Those are single runs on 3 vCPUs of an Intel Xeon guest, which it shared with one replica with 2 GiB of `memory`.

@@ -163,3 +163,18 @@ The worst of 100 seeds: writes a second, the seconds from a proposal to its cert
 | overload with pauses of a needed voter | 47 | 1.0 | 2.6 | 10,530 | 51 | 0.9 | 2.6 | 10,373 |  |
 | short terms below the capacity | 96 | 2.0 | 3.0 | 1,630 | 145 | 2.0 | 1.7 | 0 |  |
 | link stalls with short gaps near the capacity | 1,581 | 3.4 | 2.3 | 48,240 | 2,829 | 2.1 | 2.3 | 20,621 |  |
+
+## The rules of the window
+
+**The allowances of the uncertified blocks, at the cost that the quorum reports, take at most 700 ms plus one block interval.** The newest cost applies to all of them.
+
+| Term | Rule |
+|---|---|
+| Block | Up to a quarter of the window, above a least size, and within a share of the leader's `memory`. Under a backlog, the next follows as soon as it has room. While voters are missing, the size follows the cost of the median live voter, up to half of the window, so that the waits of single voters do not shrink it. |
+| Cost | A voter's time for a unit of allowance. A block's time runs from its start, or from the end of the previous one if that is later, to its end. So it is the time of whatever limits the voter. The cost is the highest of the recent average, the last block's, and the running block's so far. |
+| Cost floor | Later writes could use the allowances that the last ones left unused. So the cost has a floor, from the time for the work that recent blocks really had. It rises slowly, so that waits for a core do not shrink the blocks. |
+| Quorum's cost | That of the slowest voter in the fastest quorum. While voters are missing, that voter's recent average counts, down to 71% of its cost and to the median voter's, because the highest of many costs is mostly a wait for a core. |
+| Slow start | Reports show a slower quorum only afterwards. So the uncertified allowances are also at most twice their recent peak, and that limit keeps doubling while it is reached. |
+| New leader | Proposes no write until it has read the first block of its term from the log, or has its certificate. It then knows the uncertified blocks of earlier terms. |
+| Uplink | Execution says nothing about bandwidth. So consensus also limits the uncommitted bytes, to about those that it committed in the last second. |
+| Above 144 replicas | No write is proposed while the certificate of an earlier one is overdue. The leader may be about to be cut off, and its successor would have to send those blocks again. |

@@ -134,3 +134,19 @@ A second model compared each test with 8fc98aa, and ran 13 mutations of the chan
 | The four slowdown scenarios | Restored. `listSlowdowns` is identical to that of 57db603, as are the 100 seeds and the comparison with the limits. Exactly those four fail without the slow start. The model around them is that of the new window, with reports in it. |
 
 Each failure of a sent request is an unknown outcome in both SDKs, so failing sooner never says that a write was not applied. It did [fail calls in brief overloads](bugs/brief-overloads-counted-as-lasting.md).
+
+## Further runs and limits of the model
+
+Four voters on one vCPU each, which execute 2,100 to 2,600 writes/s of `large-app.json`, got 1,700. The leader and one more were killed for 5 s. In two runs, the first certificate came 0.7 and 1.4 s after their start, and no call failed.
+
+`go test ./internal/replication/flow -run NONE -bench Queue` measures the leader's queue: 1.1 µs for each write, and 3.2 µs behind a backlog of 200,000.
+
+- Allowances show that writes become expensive, but not that the voters become slower. If they slow down by a factor of k while the window is full, its blocks take k × 0.8 s, so the 3 s of promise 1 hold up to a k of about 3.
+  Under a steady load below the capacity, they hold until the capacity falls to a sixth of that load. In the model, that also holds during a burst of a second's load. The cost floor follows a slowdown within about 30 s, so writes that begin to use their whole allowances sooner can take longer.
+- In the first 3 s of an overload, the SDKs [retry](../docs/spec/transport.md#failures) a refused write, because the cause may be only the backlog of an outage. So the first calls fail after up to 4.5 s. Writes above 16,000 bytes, and calls that have waited for a leader, are retried while the budget lasts.
+  With dozens of replicas, a call can also wait for the leader's refusal at each of 8 endpoints, which takes about 4 s. `MaxAttempts: 1` gives the first refusal. Behind a single load balancer, one replica that keeps refusing writes counts as such an overload, so [some writes fail](bugs/brief-overloads-counted-as-lasting.md) although the others have room.
+- A quorum that needs over 200 ms for a block of any size gets blocks of the least size, which is about 40 small writes. In a bare quorum, the longest wait of any voter sizes the window.
+  In the model, a random wait of 50 ms in each stage leaves one voter 65% of its capacity, 11 of 11 about 43%, and 31 of 31 about 35%.
+- Above about 80% of the capacity, the hedges and the cold cache make the backlog of an outage grow, and about as many calls fail as began in it. In the model, that starts at 65% if the outage takes 7 s and the cache halves the speed.
+  A backlog that passes the check is kept, and near the capacity delays the writes by up to 7 s for a minute or more. It is refused late if it grows by 1.5 s meanwhile, or if its calls are about to time out.
+  One below 1.5 s is refused only once it exceeds that, as in any overload.

@@ -153,3 +153,22 @@ An overloaded client sends few, large requests, and each gate admits one as a pr
 | A gate doubles the time between probes that get no result, up to 4 s | 2.8 forwarded writes, and a p99 of 3.4 s, in one run. It adds a rule, and keeps gates closed after a fault, so I left it |
 | The SDK retries a shed write only while its call is young | Not built. Refusals are unsigned, so one slow liar could then fail calls |
 | The leader refuses on arrival what exceeds one block | Not built. It would replace the wait of 200 ms, and is the most promising |
+
+## The rules of the queue
+
+| Situation | Longest wait |
+|---|---|
+| Normally | 1.5 s |
+| After a time without a certificate | 1.5 s plus that time, up to 8.5 s. From 7 s after that time, the addition shrinks to the longest present wait. It ends with the backlog, with the first refusal, or from 3.5 s on if the next write is late after waiting for 1.5 s. |
+| In an overload, which lasts while refusals continue here or at a [gate](../docs/flow-control.md#the-gate) | 200 ms, or the block interval if that is longer |
+
+A backlog that grows would be refused much later. So 5 s after an outage, the leader refuses one that would take longer than the outage, or than 6 s.
+It predicts that from the certified work of the last 1.5 s, and adds up to 60% if that rate has been rising, as it does while a cache warms up.
+The failures then end about 10 s after the outage.
+
+A request may give its call's [timeout](../docs/spec/http.md#transport). The leader omits a write that is *late*: all its calls time out before its receipt.
+While the window is at least half full, it expects that receipt in 1.5 times the window's time or the last block's latency, whichever is less. So if all timeouts are short, the window shrinks until they suffice.
+A late write is then refused in an overload, or if its account has a backlog. Any other is dropped, and counts as if it were still queued, so short timeouts do not start an overload sooner.
+While an outage extends the wait, only expired writes are dropped.
+After an outage, retries arrive in any order,
+so a write moves ahead by the age of its call, and takes the earlier writes of its account with it.

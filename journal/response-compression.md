@@ -72,3 +72,7 @@ In an overload it gives way. A replica on 2 vCPUs that was offered 15,000 feeds/
 
 It saves 15 KB: 75 ms at 1.6 Mbit/s, and 6 ms at 20 Mbit/s (calculated). It multiplies the server's CPU for a feed by 4.4 to 5.4, and that is what limits a replica.
 An SDK cannot tell a phone on a slow link from a server beside the cluster, which would only lose a millisecond. So the app decides.
+
+## In a proxy
+
+With `compression algo gzip`, HAProxy 2.6 shrank a feed of English text from 33.4 to 20.2 KB, and its CPU rose from about 145 to 320 µs a feed (medians of three runs on an AMD EPYC guest).
