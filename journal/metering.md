@@ -103,3 +103,23 @@ On real processes, one run of `faultcheck` with the four kinds of heavy writes p
 
 Metering does not help a write that really reads 64 MB, and I had expected to keep that issue. But a block needs only its changed documents for its commit, so it now drops the others once it has executed.
 `BenchmarkLargeReads` on a replica with `memory` of 128 MiB peaked at 287, 269 and 303 MiB, and now at 212, 248 and 237.
+
+## The time of a unit
+
+A write of `large-app.json` has 52 units on average. `go test ./internal/state -run NONE -bench WorkUnit -benchtime 30x` measures the CPU time of a unit, with parsing, signatures, hashing and
+garbage collection. These are the ranges of three runs on 3 vCPUs of an Intel Xeon KVM guest with other load, with a million documents in memory:
+
+| Kind of write | µs for a unit |
+|---|--:|
+| One `check`, which is mostly its signature | 0.52 to 0.63 |
+| 1,000 checks | 0.58 to 0.63 |
+| One small `put` | 0.62 to 0.71 |
+| 1,000 small puts | 0.66 to 0.67 |
+| An edit that 16 documents pin | 0.54 to 0.60 |
+| The same with 8 KiB | 0.92 to 1.02 |
+| A document of 128 KB | 0.94 to 0.96 |
+| 100 accounts with 4 keys each | 0.65 to 0.85 |
+| 150 updates of 256 unique values | 0.76 to 0.86 |
+| A pattern on 4 KiB | 0.85 to 1.04 |
+| 256 index entries at random positions | 0.72 to 1.87 |
+| The same in a unique index | 1.84 to 2.13 |

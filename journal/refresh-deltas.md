@@ -92,3 +92,21 @@ scale: 800 topics get all posts. With the 200,000 topics of scale 1, the same ru
 Naming every pruned node for a next page added 200 bytes to the mean request and saved about 40 of the mean response, so it was not kept.
 
 At 3,000 feeds/s and 500 writes/s, a feed took 206, 222 and 267 µs of server CPU with deltas, and 201, 236 and 243 µs without, in alternating runs.
+
+## Response bytes at several write rates
+
+These sizes do not depend on the store, and were measured for release bbfbd88. The SDKs ask for [compact proofs](../docs/spec/http.md#root-selector), and a refresh and a next page are [deltas](../docs/spec/delta.md). One replica and the generator shared 2 vCPUs of a busy
+machine, with the data in tmpfs. Each figure is from one run of 12 to 20 s, and is a mean in KB unless marked. A refresh follows its session's last answer by 1 s, and 11% of the reads are refreshes.
+
+    proofjoin bench --replicas 1 --workload workloads/large-app.json --scale 0.004 --memory 4GiB --read-rate 1000 --write-rate 5000 [--proof-cache-bytes -1]
+
+| Writes/s; feeds/s | Refresh: request | response | median response | new documents in it | All feeds: request | response | First read: proof | p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 500; 1,000 | 3.8 | 2.1 | 1.4 | 0.4 | 1.7 | 39.0 | 5.9 | 40 |
+| 5,000; 1,000, three runs | 3.6-3.7 | 8.8-10.3 | 4.1-4.6 | 5.2-6.6 | 1.6 | 39.8-40.4 | 5.8-5.9 | 40-41 |
+| 9,200 of 10,000 offered; 300 | 3.6 | 13.5 | 6.7 | 9.5 | 1.6 | 40.4 | 5.7 | 41 |
+| 5,000; 500, without deltas | 1.1 | 43.3 | 46.8 | | 1.1 | 44.2 | 5.6 | 39 |
+| 5,000; 500, with 200,000 topics | 3.5 | 4.3 | 3.1 | 0.8 | 1.6 | 31.2 | 7.2 | 40 |
+
+Most of a refresh under heavy writes is new posts: this scale has only 800 topics, so the busiest pages are new within a second. The last row has the topics of scale 1
+(`topic_count` 50,000,000), and shorter pages in the rare ones.

@@ -82,3 +82,7 @@ random schemas agreed: 2,798 honest, 3,600 tampered (1,966 refused, the rest sti
 To test the vectors themselves, eight checks were removed from the TypeScript verifier, one at a time. Six removals failed a
 vector and one made the run hang. The eighth, an offset counted from a bound inside a pruned node, passed every vector, and
 now has one.
+
+## The demo page on a slow CPU
+
+In Chromium 156 with its CPU slowed 4 times, the demo page drew 596 frames in 10 s while its worker refused and retried answers, and the longest gap was 60 ms.

@@ -143,3 +143,7 @@ the slabs grow by what a checkpoint retains, once. The later runs have 25 s of w
 The large profiles missed the target in every run of 60 s: 13,823 writes/s on `1948562`, and 15,334, 17,904 and 14,612 on `77300db`. I blamed the work limit, and [stopped splitting their blocks](work-limit.md#blocks-of-many-writes-are-not-split),
 but that was not the cause. Sampled every 5 s, the commit stage is busy 65 to 100% of the time from the start, and never waits for the cache. Checkpoints soon run without a pause, and the rate falls once the cleaner joins them. A first run
 of 40 s had ended just in time to pass. My bound for pins by reference, 11%, covered only execution and the commit. Stored once on disk too, they would remove most of the 15 KB that a write sends there, so that is the change to try next.
+
+## The cache of keys without IFMA
+
+Without AVX-512 IFMA, the cache of keys saves an eighth of a signature check with 150,000 users, and nothing with 30 million.
