@@ -10,6 +10,14 @@ import (
 	"github.com/proofjoin/proofjoin/internal/replication/membership"
 )
 
+// adminClient ignores the proxy of the environment. An admin address is one of this host, but http.ProxyFromEnvironment
+// exempts only loopback addresses, and not one such as ":7402".
+var adminClient = func() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.Proxy = nil
+	return &http.Client{Transport: transport}
+}()
+
 // OpenAdminPath returns the body of a GET of target, a path with its query, at the admin address of the replica in
 // replicaDirectory. It signs the request with the key in that directory.
 func OpenAdminPath(ctx context.Context, replicaDirectory, target string) (io.ReadCloser, error) {
@@ -30,5 +38,5 @@ func newAdminClient(replicaDirectory string) (*http.Client, string, error) {
 	if err != nil {
 		return nil, "", fmt.Errorf("the request needs the replica's key, so run this as the replica's user: %w", err)
 	}
-	return &http.Client{Transport: &signedrequest.Transport{Key: keys.Peer, Base: http.DefaultTransport}}, adminURL, nil
+	return &http.Client{Transport: &signedrequest.Transport{Key: keys.Peer, Base: adminClient.Transport}}, adminURL, nil
 }

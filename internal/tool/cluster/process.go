@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -187,7 +186,7 @@ func (p *Process) FetchStatus(ctx context.Context) (status api.Status, err error
 	if err != nil {
 		return status, err
 	}
-	return FetchStatus(ctx, http.DefaultClient, url)
+	return FetchStatus(ctx, adminClient, url)
 }
 
 // WaitUntilReady returns once the replica serves a fresh certified root. It
@@ -218,12 +217,12 @@ func (p *Process) WaitUntilReady(ctx context.Context) error {
 
 // checkReady fails if an older process answers, which happens if the replica was already running.
 func (p *Process) checkReady(ctx context.Context, adminURL string) error {
-	body, err := openURL(ctx, http.DefaultClient, adminURL+api.ReadyPath)
+	body, err := openURL(ctx, adminClient, adminURL+api.ReadyPath)
 	if err != nil {
 		return err
 	}
 	body.Close()
-	status, err := FetchStatus(ctx, http.DefaultClient, adminURL)
+	status, err := FetchStatus(ctx, adminClient, adminURL)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err == nil && status.StartTime.Before(p.startTime) {
