@@ -1,6 +1,6 @@
 # A restore accepted flipped bits in a backup's header
 
-**Found by** a tester who flipped bits of a backup.
+**Found by** an independent test that flipped bits of a backup.
 
 **Symptom.** 228 single flips in the header of a small backup passed its verification. No restored state was wrong.
 

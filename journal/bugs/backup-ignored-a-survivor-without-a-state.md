@@ -1,6 +1,6 @@
 # A backup ignored the certificate of a survivor without a state
 
-**Found by** a tester of [the comparison with other survivors](backup-ignored-a-survivors-certificate.md).
+**Found by** an independent test of [the comparison with other survivors](backup-ignored-a-survivors-certificate.md).
 
 **Symptom.** One survivor was far behind, and the other had a corrupt state and intact certificates. `backup` exited 0 with 1 of 10 posts.
 

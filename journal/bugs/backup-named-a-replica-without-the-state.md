@@ -1,6 +1,6 @@
 # A refused backup told the operator to back up a removed voter
 
-**Found by** a tester of membership changes.
+**Found by** an independent test of membership changes.
 
 **Cause.** The error named the replica with the highest certificate, even if that had stopped and had no state to supply.
 

@@ -11,7 +11,7 @@ exited 0 with 1 post, while the other three served.
 height, waits up to 10 s for one to reach the greatest, and refuses a state below it. That also covers `--dir REPLICA` on a replica that is
 cut off from its peers but not from their client ports. `--allow-loss` accepts the older state.
 
-A tester of this fix showed that a survivor which was restarted without a quorum reports no certified height, and so lost to a stale one. The status
+An independent test of this fix showed that a survivor which was restarted without a quorum reports no certified height, and so lost to a stale one. The status
 now has `backup_height`, the newest root that a replica can supply.
 
 A limit on the root's age was rejected: after the loss of a majority, the survivor's root is old and is still the newest that exists, and

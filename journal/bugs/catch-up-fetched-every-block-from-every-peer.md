@@ -7,7 +7,7 @@
 **Fix.** `fetchLimits` starts at 256 KiB, doubles the size after each timely response, and sets the timeout to four times the last duration. The timeout at most doubles, so a partition does not lengthen the wait for a dead peer.
 A longer timeout alone would have let the first response's copies fill the link. A late response also ends the wait now.
 
-The tester's voter is ready after 18.6 s, where its spare bandwidth suggests 20. In 40 simulated partitions of 150 loaded voters, the mean gap fell from 1.90 to 1.76 s. Seeds 10, 27 and 36 no longer miss a limit,
+The independent test's voter is ready after 18.6 s, where its spare bandwidth suggests 20. In 40 simulated partitions of 150 loaded voters, the mean gap fell from 1.90 to 1.76 s. Seeds 10, 27 and 36 no longer miss a limit,
 and 6 and 40 now do, with 3.1 s to a read. `TestKnownIssueLoadedPartitionCanExceedTheLimit` runs those two.
 
 **Cost.** Up to three more round trips on a fast link.

@@ -20,7 +20,7 @@ The estimate of the replay ends at that certificate, because a cluster without a
 | Ask the peers for their heights | It is unverified, and gives a replay no checkpoints. |
 | Give the certifier the roster's signer sets | It fixes only the second case. |
 
-These were rejected by reasoning, not by runs. In the testers' two scripts, the voter now serves 3.1 and 2.6 s after its start.
+These were rejected by reasoning, not by runs. In the independent tests' two scripts, the voter now serves 3.1 and 2.6 s after its start.
 
 **A third cause.** One sync is allowed for each backlog, and the backlog ended only with a block that was 0 to 4 s behind the newest certificate. A voter that the quorum needs executes each block
 before its certificate, so it was refused a sync for its next backlog. The backlog now ends once the replica serves within 4 s.

@@ -5,8 +5,8 @@ The client's own transport has a custom dialer, and so does not offer HTTP/2.
 
 **Cause.** The client closes the connection of a bad answer, so that a balancer that assigns connections chooses anew.
 
-**Tried, and undone.** It did so only after an HTTP/1 response. A tester then put a TLS terminator before each replica, and every call failed while one replica was stopped. Losing an attempt is the lesser bug.
+**Tried, and undone.** It did so only after an HTTP/1 response. An independent test then put a TLS terminator before each replica, and every call failed while one replica was stopped. Losing an attempt is the lesser bug.
 
-That tester also found that a silently dropped HTTP/2 connection [was never replaced](silent-http2-connection.md).
+That test also found that a silently dropped HTTP/2 connection [was never replaced](silent-http2-connection.md).
 
 **Fixed** by [the new transport](../client-transport.md). The test is `TestInvalidResponseSparesOtherAttemptsOfAnHTTP2Connection`.

@@ -11,5 +11,5 @@ Their directories of a cluster's first 30 s have neither, and are not recognized
 
 **Test.** `TestDataOfAnotherClusterIsRefused`.
 
-A tester then copied a new replica's directory over an earlier release's, which replaced the checkpoint and left the log. The copy also brings the file `end`, which an older log must match exactly,
+An independent test then copied a new replica's directory over an earlier release's, which replaced the checkpoint and left the log. The copy also brings the file `end`, which an older log must match exactly,
 so that log is now set aside as corrupt: `TestOlderLogBehindANewEndFileIsCorruption`.

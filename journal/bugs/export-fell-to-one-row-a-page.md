@@ -4,6 +4,6 @@
 
 **Cause.** A page could take 1 s longer than the fastest one, so added latency counted as transfer time.
 
-**Fix.** A page may take 4 s in all, and the limit is rounded up. The tester's export takes 38 s, against 36 s with bbfbd88. A round trip above 4 s still gives pages of one row.
+**Fix.** A page may take 4 s in all, and the limit is rounded up. The independent test's export takes 38 s, against 36 s with bbfbd88. A round trip above 4 s still gives pages of one row.
 
 **Test.** `TestPageLimitFollowsTheBandwidthAndNotTheRoundTrip`.

@@ -4,7 +4,7 @@
 
 **Cause.** It [raised the version of `members.json`](interrupted-check-admitted-an-old-binary.md) once it held `lock.pid`. cc41a0b uses Pebble's `LOCK`, which only the migration tried.
 
-**Fix.** `store.Open` tries that lock first, if the file exists. In the tester's script, no replica exits now.
+**Fix.** `store.Open` tries that lock first, if the file exists. In the independent test's script, no replica exits now.
 
 **Test.** `TestOpenChangesNothingWhileTheFirstReleaseRuns`.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A directory with neither `members.json` nor `replica.json` counts as absent. Also, `member add` wrote `replica.json` after a failed write of `members.json`, and then refused to run again; it now stops at that error.
 
-**Test.** `TestBackupAndRestoreSkipTheDirectoryOfAnUnfinishedAdd`. The tester's script passes. No test covers the failed write.
+**Test.** `TestBackupAndRestoreSkipTheDirectoryOfAnUnfinishedAdd`. The independent test's script passes. No test covers the failed write.
 
 **Cost.** None known.

@@ -1,6 +1,6 @@
 # An import could not start over after a later batch had moved a unique value
 
-**Found by** a tester of [the check for a restore](import-resumed-after-a-restore.md).
+**Found by** an independent test of [the check for a restore](import-resumed-after-a-restore.md).
 
 **Symptom.** A second import of a valid file failed at a line whose unique value a later batch gives to another document, or whose owner it deletes.
 

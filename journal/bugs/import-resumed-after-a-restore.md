@@ -15,7 +15,7 @@ end of a run catches a restore in the middle of it, which the import otherwise w
 
 **Cost.** An import that was interrupted longer ago than the stream's retention, 24 hours by default, starts over.
 
-**Later.** A tester of the fix showed that [starting over could fail](import-could-not-start-over.md). Against cc41a0b, which has no change stream, the last check failed with a bare
+**Later.** An independent test of the fix showed that [starting over could fail](import-could-not-start-over.md). Against cc41a0b, which has no change stream, the last check failed with a bare
 status 404 after every line was written. An import now asks before its first write, and the error says to upgrade the replicas: `TestImportWithoutAChangeStreamAsksForAnUpgrade`.
 
 **Tests.** `TestImportStartsOverAfterARestore`, `TestRestoreDuringAnImportFailsIt`.

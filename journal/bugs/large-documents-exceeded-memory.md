@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the core: four voters with `memory` at 128 MiB, eight imports of 8,000 documents of 30 KB, and one voter paused for 6 s. The peaks were 299 and 412 MiB, against the promised 256.
 
-The tester suspected the fixed limits of the peer queues. Heap profiles at the peaks showed that those were one cause of three. Each row adds to the ones above it, and has the highest peak of each run, on 7 vCPUs.
+The independent test suspected the fixed limits of the peer queues. Heap profiles at the peaks showed that those were one cause of three. Each row adds to the ones above it, and has the highest peak of each run, on 7 vCPUs.
 
 | Cause | Fix | Peaks, MiB |
 |---|---|---|

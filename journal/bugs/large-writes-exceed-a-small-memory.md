@@ -44,7 +44,7 @@ Both read the leaves of a limited number of keys at once: 128, or those of a 128
 
 | Peak resident MiB with `memory` 128 MiB, on 2 vCPUs | Before | After |
 |---|--:|--:|
-| The tester's import | 269 to 312 | 190 |
+| The independent test's import | 269 to 312 | 190 |
 | An import into 15 indexes | 302 to 413 | 180 to 190 in four runs |
 
 Another independent test found the same excess in a non-voter with 256 MiB under a leader with 32 GiB, whose blocks it must execute. Its peak fell from 601 and 639 MiB to 368.

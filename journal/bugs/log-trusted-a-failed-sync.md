@@ -16,6 +16,6 @@ The first form of the fix deleted compacted segments before that write. A test o
 at the remount, and the previous head needed a deleted segment. The write and a sync of the directory now come first.
 A further test found the same for the end file that an upgrade creates: `TestEndFileOfAnOlderLogCountsOnlyDurableRecords`.
 
-**Tests.** `TestRecordOfAFailedSyncIsWrittenAgain` in both packages, for entries, a segment's head and a slot, and `TestCompactedSegmentsOutlastAHeadThatIsNotDurable`. The tester's script passes with one voter and with four.
+**Tests.** `TestRecordOfAFailedSyncIsWrittenAgain` in both packages, for entries, a segment's head and a slot, and `TestCompactedSegmentsOutlastAHeadThatIsNotDurable`. The independent test's script passes with one voter and with four.
 
 **Cost.** One more write of each file at a start.

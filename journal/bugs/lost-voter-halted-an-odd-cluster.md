@@ -24,11 +24,11 @@ Both reasons for which a voter waits name the flag.
 | `restore --lost-voters` | It needs a backup and a stop for what is no loss of data, and does not help an upgrade. |
 | Treat a restored log as confirmed | An old disk from just after the restore looks the same. |
 
-These were rejected by reasoning, not by runs. So `restore` alone still waits, and the documents now say so. The tester's script follows the earlier text, and passes only with the flag added.
+These were rejected by reasoning, not by runs. So `restore` alone still waits, and the documents now say so. The independent test's script follows the earlier text, and passes only with the flag added.
 
 **Tests.** `TestThreeVotersRestartWithoutALostOneAndReplaceIt` runs the documented steps after a restart and after a restore, and checks that the wait applies again to the new voters.
 The other tests are in the two files `lost_voter*_test.go`. One run each also upgraded from bbfbd88 with 1 of 3 and 2 of 5 voters lost, and then removed or replaced them.
 
 **Cost.** Such a cluster is down until an operator passes the flag. No format or protocol changes.
 
-A tester of this fix named a voter whose promotion the replica had missed, and `serve` refused the flag. That cannot be told from a wrong index, so the error now names the step that updates `members.json`.
+An independent test of this fix named a voter whose promotion the replica had missed, and `serve` refused the flag. That cannot be told from a wrong index, so the error now names the step that updates `members.json`.

@@ -6,8 +6,8 @@
 
 **Cause.** The commands required one restore height from every endpoint of `cluster.json`, so such a replica also prevented its own removal.
 
-**Fix.** If the rosters differ in their restore, only those of serving replicas count. The first attempt took the greatest restore height, and a
-tester of the fix misled it by omitting `--height` on the last host.
+**Fix.** If the rosters differ in their restore, only those of serving replicas count. The first attempt took the greatest restore height, and an
+independent test of the fix misled it by omitting `--height` on the last host.
 `cluster up` does not start a removed voter that has missed the last restore.
 
 **Test.** `TestReplicaThatMissedARestoreCanBeRemoved`.

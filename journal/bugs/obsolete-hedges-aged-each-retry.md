@@ -12,7 +12,7 @@ an earlier hedge, aged meanwhile, and delayed the next in the same way.
 - A new client learns from its first response that it needs concurrent exchanges, not from its second.
 - A request waits for the exchange in progress only if that would be too old by the response. A retry always waited, and a first attempt never did.
 
-Reads that failed/succeeded, with 4 sessions per client, on 3 vCPUs of a shared machine. The earlier figures are the tester's.
+Reads that failed/succeeded, with 4 sessions per client, on 3 vCPUs of a shared machine. The earlier figures are the independent test's.
 
 | Bound, round trip | Go before | Go after | TypeScript before | TypeScript after |
 |---|---|---|---|---|

@@ -14,5 +14,5 @@ existing cluster, repeating `account delete` removes the documents. I did not pl
 **Tests.** `TestNewOwnerFieldDeletesTheDocumentsOfDeletedAccounts` and `TestCopyOfAStateWithDocumentsOfADeletedAccountDeletesThem`.
 `TestCheckReportsADocumentOfADeletedAccount` replaces `TestCheckFindsADocumentOfADeletedAccount`, which expected the failure.
 
-A tester of the fix showed that `import` refused an export with a document of a `done` account, because only running deletions came last. Export now reads the
+An independent test of the fix showed that `import` refused an export with a document of a `done` account, because only running deletions came last. Export now reads the
 accounts a second time and prints every deleted one last, which also holds none of them in memory: `TestExportWithADocumentOfADeletedAccountImports`.

@@ -8,7 +8,7 @@
 regardless of its context, and the replica made no more commits and waited for the purge before `Close`. `Preload` takes the same lock.
 
 **Fix.** The lock is a semaphore that each caller acquires under its context. Letting the cleaner continue without commits would exceed the memory limit, and delay the stop by its whole pass.
-The tester's script hung before the fix, and all five of its stops ended after it.
+The independent test's script hung before the fix, and all five of its stops ended after it.
 
 **Test.** `TestCanceledCallsDoNotWaitForACleanerThatNeedsACommit`.
 

@@ -7,7 +7,7 @@ Removing `block_time` likewise fails each put that omits the field.
 
 **Cause.** The planner bounds an operand by its declared size, and `checkRelaxed` allows only one direction.
 
-**Attempt.** A build without the planner's check of the declared size served the tester's case. Its own client verified the join after the change.
+**Attempt.** A build without the planner's check of the declared size served the independent test's case. Its own client verified the join after the change.
 The client of bbfbd88 still failed with "expected at most 512". Both SDKs of both releases plan each query themselves, by the proven schema, and have that check.
 So a planner change helps no installed app, and it stays out. A complete one would also need new proof rules for values above 512 bytes, in both SDKs.
 

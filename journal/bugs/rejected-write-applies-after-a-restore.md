@@ -31,4 +31,4 @@ The binary with the tag `faultinjection` skips it, so that the other tests of re
 
 ## Tests
 
-`TestRejectedWriteCannotApplyAfterARestore` has the real wait. See also `TestRestoreThatIsCanceledInItsWaitCanBeRepeated` and `TestWriteExpiryTimeCountsFromTheRestoreOfTheFirstHost`. The tester's script passes.
+`TestRejectedWriteCannotApplyAfterARestore` has the real wait. See also `TestRestoreThatIsCanceledInItsWaitCanBeRepeated` and `TestWriteExpiryTimeCountsFromTheRestoreOfTheFirstHost`. The independent test's script passes.

@@ -8,7 +8,7 @@ With a quorum of all voters, `restore` refused every backup, and asked for a cer
 **Fix.** After it has merged the backup's changes and certificates, `restore` also restores each such voter that has its key in the directory, and names all of them.
 One host cannot see another's key. So if the quorum needs that voter, the restore must start on its host, which the error says; the hosts that pass `--height` rely on that check.
 
-**Test.** `TestRestoreCompletesAnInterruptedReplacement`. Both of the tester's scripts pass, the first with 2 and 3 voters.
+**Test.** `TestRestoreCompletesAnInterruptedReplacement`. Both of the independent test's scripts pass, the first with 2 and 3 voters.
 
 **Cost.** The outgoing voter's `data/` must be empty too, and that refusal comes only after the import. An operator who passes `--height` on the first host gets a note instead of a refusal for a key on another host.
 

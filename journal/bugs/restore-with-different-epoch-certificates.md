@@ -8,4 +8,4 @@
 
 **Fix.** The procedure now gives every host the same file. The refusal itself is right, because the hosts started with different voters, and no host can see another's file during its restore.
 
-**Test.** The tester's control follows the new procedure, and the cluster serves.
+**Test.** The independent test's control follows the new procedure, and the cluster serves.

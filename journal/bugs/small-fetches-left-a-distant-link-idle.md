@@ -6,7 +6,7 @@
 
 **Fix.** The size grows until a transfer also covers four round trips.
 
-**Cost.** A dead source costs a distant replica a longer timeout: 15 to 17 s without a root in a tester's runs, against 9 s.
+**Cost.** A dead source costs a distant replica a longer timeout: 15 to 17 s without a root in an independent test's runs, against 9 s.
 
 **Tests.** `TestFetchesKeepADistantLinkBusy`, `TestKnownIssueDistantReplicaWaitsLongForADeadSource` and `TestKnownIssueDeadSourceOfADistantVoterProlongsAnOutage`.
 

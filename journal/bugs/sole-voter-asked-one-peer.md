@@ -17,6 +17,6 @@ a second for a proof, so one request fit in its 2 s, and that could go to the st
 Holding the check open while a non-voter claims to lead was rejected by reasoning: a dishonest non-voter could then halt the cluster. Only a proof counts.
 
 **Tests.** `TestOldDirectoryOfTheFirstVoterAsksAllOfItsNonVoters` and `TestSecondChainOfTheFirstVoterStopsWhenAnotherVoterReturns` in tests/operations. Without the fix, the first failed in 4 of 5 runs, since the random peer may be the running one.
-The tester's script has no fork in 40 starts.
+The independent test's script has no fork in 40 starts.
 
 **Cost.** A cluster of one voter and some non-voters makes one more peer call a second, and about 14 to each non-voter at a start.

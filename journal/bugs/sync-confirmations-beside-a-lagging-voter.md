@@ -9,7 +9,7 @@
 may be faulty. That leaves `quorum − (voters − 1) / 2`, here 2.
 
 **Fix.** That count suffices once every other voter has answered or timed out, unless one has reported another position. Requiring an answer from each would still halt while one voter is down.
-The tester's cluster now serves after 1.8 s.
+The independent test's cluster now serves after 1.8 s.
 
 **Cost.** With a quorum above a majority, that many dishonest voters can give a replica a false log position while it reaches no honest voter that has the height. A dishonest leader can mislead a
 replica's log as well, and the state is still verified against a certificate. The default quorums are unchanged.

@@ -4,7 +4,7 @@
 
 **Cause.** Such a value needs the SDK's own parser, which ran before the last check of the root's age.
 
-**Tried, and undone.** A value with a rounded number or a bigint was decoded when the app read it, and the page took 0.3 s. A tester then showed that MobX hides such an accessor, so a write-back deleted the field.
+**Tried, and undone.** A value with a rounded number or a bigint was decoded when the app read it, and the page took 0.3 s. An independent test then showed that MobX hides such an accessor, so a write-back deleted the field.
 A page of `1e100` took 10 s even with the change, because each long number is converted to learn whether it is exact.
 
 **Fix.** A number of at most 15 characters in the normal range is exact, so it is not formatted and compared. The parser reports whether it rounded a number, which removes one pass.

@@ -14,5 +14,5 @@ One item of the migration job or of a schema change still has no limit; no ordin
 
 **Test.** `TestDeletionAboveTheLimitWaitsForASchemaChange`.
 
-A tester of the fix reached such a document through `finish_deletions`, whose single item had no limit: 659 to 687 MiB with `memory` at 256 MiB. That step now
+An independent test of the fix reached such a document through `finish_deletions`, whose single item had no limit: 659 to 687 MiB with `memory` at 256 MiB. That step now
 waits too: `TestNewOwnerFieldWaitsAtADeletionAboveTheLimit`.

@@ -15,5 +15,5 @@ Building the new tree beside the old one would need a second tree name for one i
 
 **Test.** `TestChangeThatSuspendsAUniqueConstraintIsRefused`.
 
-A tester of the fix dropped a unique index in the change that made an existing one unique. That check found duplicates, and no constraint remained. An index
+An independent test of the fix dropped a unique index in the change that made an existing one unique. That check found duplicates, and no constraint remained. An index
 with a `check_unique` task no longer counts as a successor: `TestUniqueIndexIsNotDroppedForOneThatIsUnchecked`.

@@ -10,4 +10,4 @@
 
 **Test.** `TestUnreadableStateIsNotReplacedByOneBeforeItsLog`.
 
-A tester of the fix found that an unset `log_retention` counted as 0, so a replica without a readable log refused every state. It now counts as the default: `TestUnreadableStateWithoutALogIsReplaced`.
+An independent test of the fix found that an unset `log_retention` counted as 0, so a replica without a readable log refused every state. It now counts as the default: `TestUnreadableStateWithoutALogIsReplaced`.

@@ -11,5 +11,5 @@ Refusing the directory was rejected: the state and the log are valid, and earlie
 
 **Test.** `TestVoterWithTheDiskOfAnotherVotesAgain` in the simulation.
 
-A tester of the fix copied a log with an uncommitted tail among three voters. That tail needed a leader, and the leader needed this voter. The incarnation is now compared with the
+An independent test of the fix copied a log with an uncommitted tail among three voters. That tail needed a leader, and the leader needed this voter. The incarnation is now compared with the
 membership after the log's last entry, committed or not: `TestCopyOfALogWithAnUncommittedTailElectsALeader`.
