@@ -45,7 +45,7 @@ Executing on and going back would need the store to hold two checkpoints. The re
 
 ## Results
 
-[The manual](../docs/archive.md#costs) has the sizes. After 1% of the documents changed, a snapshot wrote 5% of the first at both sizes, and the blocks were 1.2% of it.
+[The last section](#the-sizes) has the sizes. After 1% of the documents changed, a snapshot wrote 5% of the first at both sizes, and the blocks were 1.2% of it.
 
 **The bytes that a snapshot reads follow the change only while it is small.** One change touches a subtree of up to 8 MiB in each of its trees, which was 6 to 15 MB of reads, so 1,000 scattered ones read nearly all of 10 million documents. Finer units would need a stored digest for each
 group of leaves and ranged reads, and would still read everything at 1%. That was not built. A takedown likewise rewrites whole subtrees, about 3 to 5 MB each.
@@ -66,3 +66,21 @@ CPU seconds of the command, with wall seconds in parentheses. Each is one run on
 
 minio-go adds 1.6 MB to a binary of 43.6 MB, and eleven modules. Only `cmd/proofjoin` and the tools import it, and CI checks that the Go SDK does not. Amazon's SDK was not tried.
 The tests use SeaweedFS, which installs in seconds, where the Versity gateway has to be compiled. The gateway passed one run by hand, with killed and concurrent writers.
+
+## The sizes
+
+One run each on `workloads/realistic-text.json` at the scales 0.0005 and 0.005, with one replica of 4 GiB and all files in tmpfs. The changes are to uniformly chosen documents, one in each write: edits of posts and profiles, and deletes of likes.
+Sizes are those that the commands print.
+
+| | 865,000 documents | 9.9 million documents |
+|---|--:|--:|
+| `backup` to a file, which is not compressed | 197 MB | 2,064 MB |
+| First snapshot | 92 MB | 1.0 GB |
+| Snapshot without a change: written, read | 15 kB, 0 | 111 kB, 0 |
+| Snapshot after 10 changes: written, read | 45 kB, 59 MB | 151 kB, 146 MB |
+| Snapshot after 1,000 changes: written, read | 1.1 MB, 90 MB | 2.8 MB, 983 MB |
+| Snapshot after 1% changed: written, read | 5.0 MB, 91 MB | 51 MB, 998 MB |
+| Snapshot after 10 takedowns that follow those: written, read | 28 MB, 71 MB | 49 MB, 724 MB |
+| Blocks of 1,000 changes | 124 kB | 119 kB |
+| Blocks of the 1% | 1.0 MB | 12 MB |
+| Peak memory of a snapshot | 333 MiB | 413 MiB |

@@ -142,3 +142,25 @@ With live writes at scale 0.025, `large-app` had proofs of 5,151 bytes at the me
 
 `liked-pages` missed two targets before as well, so it is not among the three. The times are single runs on shared cores, and that of `large-app` is with limit 4 on each path. I had chosen the 8 from proofs without writes, where `many-quotes` met all three targets.
 A home timeline reads several posts of each followed author, most of which no longer pin the profile (my reading; not traced). The default follows `large-app`, whose limit is the write rate, and the manual says which apps should raise it.
+
+## The options side by side
+
+| Option | Disk reads for each write | Proof, KB: median | mean | p99 |
+|---|--:|--:|--:|--:|
+| No pins | 1.49 | 56 | 44 | 90 |
+| **Limit 4, not in the primary index** (bundled, but for the 8) | **1.75** | **5.6** | **10.0** | **72** |
+| Limit 4 | 1.90 | 5.5 | 9.3 | 50 |
+| Limit 16, not in the primary index | 2.13 | 3.7 | 7.7 | 73 |
+| Limit 16 | 2.33 | 3.6 | 6.9 | 45 |
+| Limit 64 | 3.03 | 3.0 | 5.3 | 40 |
+
+Those are single runs of `benchmarks/disk.sh` with [`large-app.json`](../docs/workloads.md#the-large-app) at scale 0.01 and 1476 MiB, at 4,000 writes/s and 500 feeds/s, whose reads are included.
+
+At scale 0.025, the bundled settings gave 5.2, 10.7 and 80 KB. The p99 is a page of liked posts, which reads the primary index, and it grows with the data. Other traffic has larger proofs:
+
+| Workload | Bundled, KB: median, mean, p99 | Limit 16, also in the primary index |
+|---|---|---|
+| `old-pages.json` | 12.4, 12.5, 59 | 7.8, 8.3, 38 |
+| `liked-pages.json` | 12.8, 25.5, 66 | 8.8, 16.0, 44 |
+| `many-quotes.json`, under writes | 9.4, 14.9, 103 | 5.8, 8.9, 58 |
+| `home-timeline.json`, under writes | 13.4, 12.1, 19 | 4.1, 4.3, 13 |
