@@ -29,6 +29,8 @@ I expected a third gap. A client that abandons each request at once might free i
 cancel requests on a reset. With four loops that closed or reset their connection 2 ms after the request, 0 of 30 requests of other sources failed in either case. The change was not made,
 and the test has abandoned requests in both protocols, which fail with the old configuration. Other proxies were not tried.
 
+That was [wrong for HTTP/2](bugs/reset-streams-passed-the-proxys-limit.md).
+
 The default of 256 is half of `max_connections` at the smallest `memory`. An office behind one NAT with many watches can exceed it, so it is a variable.
 
 ## Without a quorum

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -16,8 +17,11 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/proofjoin/proofjoin"
 	"github.com/proofjoin/proofjoin/internal/protocol/api"
@@ -67,9 +71,19 @@ func startConfiguredHAProxy(t *testing.T, configPath string, addresses []string,
 	return listener.Addr().String()
 }
 
+// deferPortChoice leaves the source port to connect. A port that bind chooses stays reserved during TIME_WAIT, so a client
+// with many short connections would use up the ephemeral ports of all tests, and each bind would search them all.
+func deferPortChoice(_, _ string, socket syscall.RawConn) (err error) {
+	controlErr := socket.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+	})
+	return errors.Join(controlErr, err)
+}
+
 // newSourceClient returns a client whose connections come from 127.0.0.host.
 func newSourceClient(t *testing.T, host byte, usesHTTP2 bool) *http.Client {
-	transport := &http.Transport{DialContext: (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}}).DialContext, Protocols: &http.Protocols{}}
+	dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, host)}, Control: deferPortChoice}
+	transport := &http.Transport{DialContext: dialer.DialContext, Protocols: &http.Protocols{}}
 	transport.Protocols.SetHTTP1(!usesHTTP2)
 	transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
 	t.Cleanup(transport.CloseIdleConnections)
@@ -184,6 +198,46 @@ func TestHAProxyNamesTheClientWhateverThatSends(t *testing.T) {
 	requireContains(t, refusal.Message, "clients hold 32 leases")
 }
 
+// A replica works on a request until it has the answer, so the request must count for its source until then.
+func TestHAProxyCountsARequestThatItsClientHasCanceled(t *testing.T) {
+	t.Parallel()
+	const maxRequestCount = 4
+	for name, usesHTTP2 := range map[string]bool{"HTTP/1.1": false, "HTTP/2": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var requestCount atomic.Int64
+			var cancelRequest atomic.Pointer[context.CancelFunc]
+			replica := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != api.NoncePath {
+					return
+				}
+				if source := request.Header.Get("X-Forwarded-For"); source != "127.0.0.2" {
+					t.Errorf("the forwarded address is %q, expected 127.0.0.2", source)
+				}
+				requestCount.Add(1)
+				(*cancelRequest.Load())()
+				<-t.Context().Done()
+			}))
+			t.Cleanup(replica.Close)
+			endpoint := startHAProxyBefore(t, []string{replica.Listener.Addr().String()}, fmt.Sprint("MAX_CONNECTIONS_PER_SOURCE=", maxRequestCount))
+			client := newSourceClient(t, 2, usesHTTP2)
+			for range 5 * maxRequestCount {
+				ctx, cancel := context.WithCancel(t.Context())
+				cancelRequest.Store(&cancel)
+				request, err := http.NewRequestWithContext(ctx, http.MethodPost, endpoint+api.NoncePath, nil)
+				requireNoError(t, err)
+				if response, err := client.Do(request); err == nil {
+					response.Body.Close()
+				}
+				cancel()
+			}
+			if count := requestCount.Load(); count == 0 || count > maxRequestCount {
+				t.Errorf("the replica holds %d requests of one source, expected 1 to %d", count, maxRequestCount)
+			}
+		})
+	}
+}
+
 func TestHAProxyKeepsConnectionsForOthersBesideABusyClient(t *testing.T) {
 	t.Parallel()
 	const maxConnections = 32
@@ -214,6 +268,8 @@ func TestHAProxyKeepsConnectionsForOthersBesideABusyClient(t *testing.T) {
 			t.Cleanup(senders.Wait)
 			busy := newSourceClient(t, 2, test.usesHTTP2)
 			busy.Timeout = test.timeout
+			// A dial outlives its abandoned request. Without a limit, thousands pile up on busy cores and starve this process.
+			busy.Transport.(*http.Transport).MaxConnsPerHost = 2 * maxConnections
 			for range 2 * maxConnections {
 				senders.Go(func() {
 					for t.Context().Err() == nil {
