@@ -19,3 +19,13 @@ func TestOnlyTwoIncrementsOfOneDocumentAreUnordered(t *testing.T) {
 		}
 	}
 }
+
+// An order would reject the overtaken increment as superseded, and so lose a count.
+func TestKnownIssueTwoIncrementsOfOneDocumentAreUnordered(t *testing.T) {
+	increment := []write.Operation{{Kind: write.Increment, Collection: "c", Key: []byte("k\x00")}}
+	var unresolved unresolvedWrites
+	unresolved.add(WriteID{1}, &writeRecord{Account: "ann", Expiry: 1, Targets: hashTargets(increment)})
+	if references, _ := unresolved.findPredecessors("ann", increment, 0); len(references) != 0 {
+		t.Errorf("the second increment follows %d writes, expected none while the known issue exists", len(references))
+	}
+}

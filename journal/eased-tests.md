@@ -30,7 +30,7 @@ A model that wrote none of them read each changed, ported or deleted test of `te
 | 96a2d6e: the tests of endpoints, `--force` and the end of an epoch start with two voters | As strict. The last also keeps its case of one voter. `promote --force` from one voter is now refused earlier, with its own test |
 | 96a2d6e: `TestReplaceRefusesReplicasOfAnEarlierRelease` is deleted | With its check |
 | cd6e0df: a corrupt log must be gone one probe interval after the rejoin, not at once | Later by 1 s, which the design requires. The disk faults still damage the version in use, and `makeUnreadable` now also fails if its file was deleted |
-| 2c9799a: the known issue of an upgrade without a certified checkpoint is deleted | **Weaker**: it was the only test of the repair in CHANGELOG.md. Restored as `TestCopiedStateEndsTheHaltOfAnUpgradeWithoutACertifiedCheckpoint` |
+| 2c9799a: the known issue of an upgrade without a certified checkpoint is deleted | **Weaker**: it was the only test of the repair in CHANGELOG.md. Restored as `TestKnownIssueHaltWithoutACertifiedCheckpointOutlastsTheUpgrade` |
 | 8cf4c0c: the tests of non-voters | Stricter: more receivers and stated senders |
 | ed1864e: the known issue of a killed restore | Replaced by a stop before each operation |
 | 8c62d13, 56af75c, b72f37d: the injector states layouts, orders and revisions | As strict. The retries of an outdated revision stay within the change's timeout |

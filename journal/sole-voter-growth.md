@@ -51,9 +51,9 @@ The 2 s wait and the membership queries of a sole voter stay, since clusters tha
 
 | Case | Check of the argument | What remains |
 |---|---|---|
-| A quorum needs a voter with a wrong clock | It holds. Such a voter cannot distinguish its own error from a lying leader and another wrong clock, and following those would certify a false time. It also needs more than a minority of faults: with four voters, one stopped and one wrong clock | An assumption. `TestQuorumWithASlowClockCommitsNothing`, `TestQuorumWithAFastClockCertifiesNoNonce` |
-| A sole voter certifies a future time | It holds for a start, where a wrong clock equals a long downtime. Counting suspended time would only let a running voter refuse a step permanently, and so also the correction of a slow clock. But the data need not wait: the halted voter supplies a backup, and a new cluster starts at timestamp 0 | An assumption. `TestSoleVoterStampsBlocksWithALastingWrongTime`, `TestNewClusterRecoversTheDataOfASoleVoterThatCertifiedAFutureTime` |
-| A restore without the keys of a quorum | It holds. Whatever fewer keys could make clients accept, fewer dishonest voters could too | An assumption. `TestRestoreNeedsTheKeysOfAQuorum` |
+| A quorum needs a voter with a wrong clock | It holds. Such a voter cannot distinguish its own error from a lying leader and another wrong clock, and following those would certify a false time. It also needs more than a minority of faults: with four voters, one stopped and one wrong clock | An assumption. `TestKnownIssueQuorumWithASlowClockCommitsNothing`, `TestKnownIssueQuorumWithAFastClockCertifiesNoNonce` |
+| A sole voter certifies a future time | It holds for a start, where a wrong clock equals a long downtime. Counting suspended time would only let a running voter refuse a step permanently, and so also the correction of a slow clock. But the data need not wait: the halted voter supplies a backup, and a new cluster starts at timestamp 0 | An assumption. `TestKnownIssueSoleVoterStampsBlocksWithALastingWrongTime`, `TestNewClusterRecoversTheDataOfASoleVoterThatCertifiedAFutureTime` |
+| A restore without the keys of a quorum | It holds. Whatever fewer keys could make clients accept, fewer dishonest voters could too | An assumption. `TestKnownIssueRestoreNeedsTheKeysOfAQuorum` |
 | A sole voter is rolled back, and never grew | One of one is no minority. [A running non-voter now exposes it](bugs/sole-voter-ignored-its-non-voters.md) | An assumption |
 
 ## Tests whose set-up changed

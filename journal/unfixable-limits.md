@@ -52,7 +52,7 @@ Two quorums of 31 among 60 can share only two voters.
 ### A client whose clocks all stop
 
 [Its inputs equal those of a read without a pause](suspended-time.md). `NoncePerRead` as the default took a read from 1.2 to 160 ms, ends all reads without a quorum, which promise 5 allows, and still misses a pause before the delivery.
-`TestStoppedClocksHideTimeUnlessAContinuousClockOrANonceShowsIt`.
+`KnownIssueStoppedClocksHideTheAgeOfARoot`.
 
 ### Removed voters that keep their keys
 
@@ -76,7 +76,7 @@ They take [the order and the result type from an index](query-order-and-type.md)
 | Refuse all their queries | Honest replicas already refuse the ambiguous ones, and a dishonest one refuses nothing |
 | A put for each document that loses a field | The stream grows by the collection for every follower, only to serve old ones |
 
-The repository has no old SDK, so its tests show the replica's side: `TestAmbiguousQueryOrUnknownQueryVersionRequiresAnUpgrade` and `TestChangeStreamNamesEachDroppedFieldOnce`.
+The repository has no old SDK, so its tests show the replica's side: `TestAmbiguousQueryOrUnknownQueryVersionRequiresAnUpgrade` and `KnownIssueFollowerOfAnOldSDKGetsNoChangeForADroppedField`.
 
 ### A fork that poses as a restore
 
@@ -134,7 +134,7 @@ At a start, a clock that is a day ahead [equals a day of downtime](sole-voter-gr
 | Advance the block time gradually | Clients would refuse the roots as stale until it has caught up |
 | Go back after the correction | Clients take an earlier timestamp at a greater height for a fork, and expired writes could apply again |
 
-`TestSoleVoterStampsBlocksWithALastingWrongTime`, and `TestNewClusterRecoversTheDataOfASoleVoterThatCertifiedAFutureTime` for the way out.
+`TestKnownIssueSoleVoterStampsBlocksWithALastingWrongTime`, and `TestNewClusterRecoversTheDataOfASoleVoterThatCertifiedAFutureTime` for the way out.
 
 ### An odd count of voters
 
@@ -144,12 +144,12 @@ A mark of a clean stop does not help, because a copy of a stopped replica has it
 ### A quorum needs a wrong clock
 
 A voter that followed two others against its own clock [would let a malicious voter and one wrong clock certify a false time](bugs/wrong-clock-blocked-elections.md), which breaks promise 3.
-The case also needs more faults than a minority. `TestQuorumWithASlowClockCommitsNothing` and `TestQuorumWithAFastClockCertifiesNoNonce`.
+The case also needs more faults than a minority. `TestKnownIssueQuorumWithASlowClockCommitsNothing` and `TestKnownIssueQuorumWithAFastClockCertifiesNoNonce`.
 
 ### A restore needs a lost key
 
 [Keys that could restore a cluster for its clients could also forge its state](bugs/restore-needs-a-lost-key.md). Undoing the membership change does not help, because the outgoing voter belongs to the epoch that clients know,
-and clients know no admin key that could sign in its place. `TestRestoreNeedsTheKeysOfAQuorum`.
+and clients know no admin key that could sign in its place. `TestKnownIssueRestoreNeedsTheKeysOfAQuorum`.
 
 ### A halt that an earlier release left
 
@@ -160,4 +160,4 @@ Releases before 57db603 [stored neither certificates nor a digest of the first s
 | Accept the state on which all other voters agree | They are fewer than a quorum, or there would be no halt, so they could get a false state certified |
 | Replay the log | It starts from a state that is just as unverified |
 
-The operator's copy supplies that trust, once. `TestCopiedStateEndsTheHaltOfAnUpgradeWithoutACertifiedCheckpoint`.
+The operator's copy supplies that trust, once. `TestKnownIssueHaltWithoutACertifiedCheckpointOutlastsTheUpgrade`.

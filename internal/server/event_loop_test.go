@@ -141,6 +141,22 @@ func (h *busyHandler) answerRequest(r *request, _ bool) {
 	r.connection.worker.isDetached = true
 }
 
+// The Go scheduler divides busy processors equally among the goroutines, however many a write overload makes runnable.
+func TestKnownIssueReadsGetUnderHalfOfTheGoroutinesOfAWriteOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const processorCount, runnableCount = 2, 16
+		l := newEventLoop(nil, &busyHandler{ctx: t.Context()}, 100)
+		l.queue.processorCount, l.countRunnable = processorCount, func() int { return runnableCount }
+		for range 1000 {
+			l.queue.push(&task{class: l.queryClass, request: &request{connection: &connection{}}, enqueueTime: time.Now()})
+		}
+		l.wake()
+		if synctest.Wait(); l.runningCount == 0 || l.runningCount >= runnableCount {
+			t.Errorf("%d workers run beside %d other goroutines, expected some but fewer while the known issue exists", l.runningCount, runnableCount)
+		}
+	})
+}
+
 func TestContinuousExecutionAddsWorkersUntilItPauses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const processorCount = 2

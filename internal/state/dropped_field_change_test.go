@@ -55,3 +55,22 @@ func TestChangeStreamNamesAFieldThatItsBlockDeclaresAgain(t *testing.T) {
 	}
 	f.expectDroppedFields("[[{notes phone}]]")
 }
+
+// The followers of the SDKs up to 57db603 use only the changes with a key.
+func TestKnownIssueFollowerOfAnOldSDKGetsNoChangeForADroppedField(t *testing.T) {
+	f := newRevisionFixture(t)
+	f.expectStatus(write.Applied, "admin", f.newFieldChange("", "phone"))
+	f.expectStatus(write.Applied, "admin", f.newPut("notes", fields{"id": 1, "phone": 555}))
+	putHeight := f.height
+	f.expectStatus(write.Applied, "admin", f.newFieldChange(`"notes.phone"`))
+	f.finishJobs()
+	var heights []uint64
+	for _, change := range f.listChanges(changes.Request{Collections: []string{"notes"}}) {
+		if change.DecodeKey() != nil {
+			heights = append(heights, change.Position.Height)
+		}
+	}
+	if len(heights) != 1 || heights[0] != putHeight {
+		t.Errorf("the document has changes at the heights %v, expected only its put at %d while the known issue exists", heights, putHeight)
+	}
+}

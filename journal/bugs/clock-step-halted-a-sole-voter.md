@@ -11,7 +11,7 @@ Steps count from the furthest clock that it has accepted, so the correction of a
 frozen timestamps then. `status` and `/ready` give the reason in both cases.
 
 **No fix exists for a wrong step that lasts.** The voter sees the same as after a suspend or the correction of a slow clock. If it never accepted a step, those would stop the cluster until an operator restarts it.
-Once a header with the false time is certified, later ones cannot go back. `TestSoleVoterStampsBlocksWithALastingWrongTime` shows it.
+Once a header with the false time is certified, later ones cannot go back. `TestKnownIssueSoleVoterStampsBlocksWithALastingWrongTime` shows it.
 
 **Tests.** `TestSoleVoterSurvivesAClockStep`, `TestSoleVoterAcceptsALastingClockStep` and `TestSoleVoterResumesAfterAClockStepIsUndone`.
 

@@ -9,4 +9,4 @@
 **Why no fix is possible.** A client accepts a root or a new signer set only from that quorum. If fewer keys could restore the cluster for its clients, they could also forge any state.
 `cluster init --backup` keeps the data under a new cluster id.
 
-**Test.** `TestRestoreNeedsTheKeysOfAQuorum`, which also runs that command.
+**Test.** `TestKnownIssueRestoreNeedsTheKeysOfAQuorum`, which also runs that command.

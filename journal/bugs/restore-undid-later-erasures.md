@@ -23,7 +23,7 @@ so each later restore would delete it for good. A mark for deliberate undoings w
 
 **Cost.** Undoing a mistaken deletion of an account now needs `--skip-later-takedowns`.
 
-**Test.** `TestRestoreOfTheNewestStateKeepsADocumentWhoseTakedownWasUndone`, `TestRestoreRepeatsLaterDeletionsOfAccounts`.
+**Test.** `TestKnownIssueRestoreOfTheNewestStateKeepsADocumentWhoseTakedownWasUndone`, `TestRestoreRepeatsLaterDeletionsOfAccounts`.
 
 ## What stays open
 

@@ -22,7 +22,7 @@
 
 **No fix exists for signatures.** A voter with a wrong clock sees two voters that agree against it. A voter with a right clock sees the same if one voter is malicious and another has a wrong clock. If it followed them,
 those three would certify a false time, although an honest signer has the right one. So a slow clock in a bare quorum still stops commits, and a fast one stops nonce exchanges. On real processes, writes then applied in 58 to 308 ms, and
-the reads of new clients failed with `ErrClockSkew`. `TestQuorumWithASlowClockCommitsNothing` and `TestQuorumWithAFastClockCertifiesNoNonce` show both.
+the reads of new clients failed with `ErrClockSkew`. `TestKnownIssueQuorumWithASlowClockCommitsNothing` and `TestKnownIssueQuorumWithAFastClockCertifiesNoNonce` show both.
 
 **Tests.** `TestQuorumWithAFastClockElectsALeader`, whose 108 failovers take at most 1.9 s, `TestOnlyTheVoterWithAWrongClockReportsIt` and `TestVoterWithAFastClockIsNotReady`.
 

@@ -132,9 +132,23 @@ func TestReplicaFreesItsGarbageOnADiskThatOthersHaveFilled(t *testing.T) {
 	waitForCheckpoint()
 }
 
-// The overwrites on the full disk take 17 MB, and 12 MB come free. Only a replay with smaller checkpoints fits.
 func TestCheckpointsResumeOnceLessIsFreedThanIsUnsaved(t *testing.T) {
 	t.Parallel()
+	freeLessThanIsUnsaved(t).putLargeProfiles(0, largeProfilesPerWrite, 1)
+}
+
+func TestKnownIssueReplicaRestartsToUseFreedSpace(t *testing.T) {
+	t.Parallel()
+	content, err := os.ReadFile(filepath.Join(freeLessThanIsUnsaved(t).Replicas[0].Directory, cluster.LogFileName))
+	requireNoError(t, err)
+	if !strings.Contains(string(content), "replica restarts") {
+		t.Error("the replica has used the space without a restart, expected one while the known issue exists")
+	}
+}
+
+// freeLessThanIsUnsaved returns once the replica has a new checkpoint. The overwrites on the full disk take 17 MB, and 12 MB
+// come free. Only a replay with smaller checkpoints fits.
+func freeLessThanIsUnsaved(t *testing.T) *fixture {
 	const profileCount = 2000
 	f, disk := startOnSmallDisk(t, cluster.InitOptions{Replicas: 1}, 128<<20)
 	f.putLargeProfiles(0, profileCount, 1)
@@ -145,7 +159,7 @@ func TestCheckpointsResumeOnceLessIsFreedThanIsUnsaved(t *testing.T) {
 	checkpointHeight := f.waitForStatus(0, "reports the full disk", isFullDiskReported).CheckpointHeight
 	disk.free(12 << 20)
 	f.waitForStatus(0, "has a later checkpoint", func(status api.Status) bool { return status.CheckpointHeight > checkpointHeight })
-	f.putLargeProfiles(0, largeProfilesPerWrite, 1)
+	return f
 }
 
 // The insertions on the full disk take 17 MB, which no replay fits into the 12 MB that come free.

@@ -88,7 +88,7 @@ func checkRestoreOfTwoReplacements(t *testing.T, startIncomingVoters func(*fixtu
 }
 
 // Clients accept a new signer set only from a quorum of the last certified epoch, so fewer keys can only seed a new cluster.
-func TestRestoreNeedsTheKeysOfAQuorum(t *testing.T) {
+func TestKnownIssueRestoreNeedsTheKeysOfAQuorum(t *testing.T) {
 	t.Parallel()
 	f, backupPath := crashDuringReplacements(t, 1)
 	requireNoError(t, os.Remove(filepath.Join(f.Replicas[0].Directory, membership.KeyFileName)))

@@ -126,7 +126,7 @@ func TestEmptyDiskSyncsBeforeTheFirstCertificate(t *testing.T) {
 }
 
 // Releases before 57db603 stored neither certificates nor genesis_digest. This is the repair that docs/upgrading.md gives.
-func TestCopiedStateEndsTheHaltOfAnUpgradeWithoutACertifiedCheckpoint(t *testing.T) {
+func TestKnownIssueHaltWithoutACertifiedCheckpointOutlastsTheUpgrade(t *testing.T) {
 	t.Parallel()
 	f := startWithoutCheckpoints(t, cluster.InitOptions{Replicas: 3, Quorum: 3})
 	f.mustWriteProfiles(20)

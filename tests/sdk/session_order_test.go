@@ -153,3 +153,29 @@ func TestKnownIssueFasterCallsStarveAReadWhoseRetryIsSlow(t *testing.T) {
 		})
 	}
 }
+
+// A replica may have forwarded the write before it refused it, so only a quorum can reject it.
+func TestKnownIssueWriteThatAMinorityRefusesHasAnUnknownOutcome(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.openSession(proofjoin.Options{})
+		requireName(t, session, "")
+		cluster.intercept(func(exchange) ([]byte, error) { return nil, api.Refusef(api.Unavailable, "replica 0 knows no leader") })
+		if _, err := session.Write(t.Context(), cluster.admin, putProfile("ada", "refused")); !errors.Is(err, proofjoin.ErrUnknownOutcome) {
+			t.Errorf("the error is %v, expected ErrUnknownOutcome while the known issue exists", err)
+		}
+	})
+}
+
+func TestKnownIssueSnapshotAndCachedPageMissAWriteOfTheirSession(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		session := cluster.startApp(newMemoryStorage(), proofjoin.Options{})
+		cluster.apply(putProfile("ada", "old"))
+		requireName(t, session, "old")
+		leased, err := session.LeaseSnapshot(t.Context())
+		requireSuccess(t, err)
+		_, err = session.Write(t.Context(), cluster.admin, putProfile("ada", "new"))
+		requireSuccess(t, err)
+		requireName(t, leased, "old")
+		requireName(t, session.Cached(time.Minute), "old")
+	})
+}

@@ -24,14 +24,26 @@ func (c meteredClock) NewSuspensionMeter() *suspend.Meter {
 	return suspend.NewMeter(suspend.Clocks{ReadContinuous: newSkewedClock(0).Elapsed, ReadAwake: c.Elapsed})
 }
 
-// The case without a defense is the assumption in docs/promises.md: the client's inputs are those of a read without a pause.
-func TestStoppedClocksHideTimeUnlessAContinuousClockOrANonceShowsIt(t *testing.T) {
+// This is an assumption in docs/promises.md: the client's inputs are those of a read without a pause.
+func TestKnownIssueStoppedClocksHideTheAgeOfARoot(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		clock := newSkewedClock(0)
+		session := cluster.openSession(proofjoin.Options{Clock: clock})
+		requireName(t, session, "")
+		cluster.replayNewest()
+		clock.stopClocks(20 * time.Second)
+		if _, _, err := readName(t.Context(), session); err != nil {
+			t.Errorf("the read of a root that is 20 s old returned %v, expected no error while the known issue exists", err)
+		}
+	})
+}
+
+func TestContinuousClockOrANonceShowsThatTheClocksStopped(t *testing.T) {
 	for name, test := range map[string]struct {
 		options            proofjoin.Options
 		hasContinuousClock bool
 		expectedError      error
 	}{
-		"no defense":                         {},
 		"continuous clock":                   {hasContinuousClock: true, expectedError: proofjoin.ErrStaleRoot},
 		"continuous clock and trusted clock": {options: proofjoin.Options{TrustWallClock: true}, hasContinuousClock: true, expectedError: proofjoin.ErrStaleRoot},
 		"nonce per read":                     {options: proofjoin.Options{NoncePerRead: true}, expectedError: proofjoin.ErrStaleRoot},

@@ -50,6 +50,7 @@ func TestHedgesToSilentEndpointsAreBounded(t *testing.T) {
 		"many endpoints":     {replicaCount: 60, fault: silent, maxRequestCount: 13},
 		"few endpoints":      {replicaCount: 4, fault: silent, maxRequestCount: 7},
 		"large request":      {replicaCount: 60, bodyBytes: 20_000, fault: silent, maxRequestCount: 8},
+		"large, majority 7":  {replicaCount: 13, bodyBytes: 20_000, fault: silent, maxRequestCount: 7},
 		"MaxAttempts":        {replicaCount: 60, maxAttempts: 6, fault: silent, maxRequestCount: 6},
 		"preferred endpoint": {replicaCount: 60, preferred: "http://r0", fault: silent, maxRequestCount: 6},
 		"slow answers":       {replicaCount: 60, fault: answerAfter(4*time.Second, "valid", nil), maxRequestCount: 4},

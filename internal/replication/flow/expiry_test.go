@@ -86,6 +86,13 @@ func TestCallsWithShortTimeoutsKeepMostOfTheCapacityInAnOverload(t *testing.T) {
 	}
 }
 
+func TestKnownIssueShortTimeoutsLoseCapacityInAnOverload(t *testing.T) {
+	model := closedLoop{load: 3, meanWait: 5 * ms, timeout: 500 * ms, end: 30 * time.Second}
+	if result := model.run(0); result.share >= 0.8 {
+		t.Errorf("the result is %+v, expected a share below 0.8 while the known issue exists", result)
+	}
+}
+
 func TestLateWriteIsRefusedOnlyForABacklogOrInAnOverload(t *testing.T) {
 	const writeCount = 2 * backlogWriteCount
 	fullWindow := Forecast{testCost, testCost.getWork(windowTime), windowTime}

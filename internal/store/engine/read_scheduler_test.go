@@ -8,6 +8,31 @@ import (
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
+// A saturated disk divides its rate in proportion to the reads in progress.
+func TestKnownIssueWritesKeepTheirShareOfTheDiskBesideAnyQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchCount = maxReadCount / segment.MaxBatchLength
+		var scheduler ReadScheduler
+		queries, others := scheduler.NewQueryPool(batchCount), scheduler.NewPool(batchCount)
+		for range batchCount {
+			queries.Acquire(segment.MaxBatchLength)
+		}
+		var startedCount atomic.Int64
+		for range batchCount {
+			go func() {
+				others.Acquire(segment.MaxBatchLength)
+				startedCount.Add(1)
+			}()
+		}
+		if synctest.Wait(); 3*startedCount.Load() < batchCount {
+			t.Errorf("%d of %d batches have started beside full queries, expected at least a third while the known issue exists", startedCount.Load(), batchCount)
+		}
+		for range batchCount {
+			queries.Release(segment.MaxBatchLength)
+		}
+	})
+}
+
 func TestQueriesLowerTheLimitOfOtherReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const batchCount, queryCount, queryReadCount = 10, 20, 8

@@ -2,9 +2,13 @@ package nodestore
 
 import (
 	"bytes"
+	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/storetest"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
@@ -72,4 +76,33 @@ func TestUpdateKeysLoadsOnePartitionAndRefusesOtherChanges(t *testing.T) {
 		}
 	}
 	g.checkWritable(t, openStore(t, options), expected)
+}
+
+// A restore ends with UpdateKeys, which holds the list of all partitions. Those here have 4 stubs, so that few entries show the growth.
+// The test measures the whole heap, so it is not parallel.
+func TestKnownIssueMemoryOfARestoreGrowsWithTheState(t *testing.T) {
+	getLiveBytes := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // The second one empties the pools.
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	measureUpdate := func(entryCount int) (heapBytes int64) {
+		options := engine.Options{FS: vfs.NewMem(), EngineLimits: newLimits(2, 1500, 2, 4)}
+		requireNoError(t, loadStore(t, options, newNumberModel(entryCount)).Close())
+		initialBytes := getLiveBytes()
+		_, err := UpdateKeys("store", options, map[string][]byte{"counted": getNumberKey(0)}, func(*Store) ([]byte, error) {
+			heapBytes = getLiveBytes() - initialBytes
+			return nil, nil
+		})
+		requireNoError(t, err)
+		return heapBytes
+	}
+	const smallCount, largeCount, minBytesPerEntry = 5_000, 40_000, 10
+	smallBytes, largeBytes := measureUpdate(smallCount), measureUpdate(largeCount)
+	t.Logf("the update holds %d bytes with %d entries, and %d with %d", smallBytes, smallCount, largeBytes, largeCount)
+	if minBytes := int64(minBytesPerEntry * (largeCount - smallCount)); largeBytes-smallBytes < minBytes {
+		t.Errorf("its heap has grown by %d bytes, expected at least %d while the known issue exists", largeBytes-smallBytes, minBytes)
+	}
 }

@@ -139,20 +139,21 @@ func TestPurgeIgnoresDeadRecordsOfARemovedSegment(t *testing.T) {
 	checkScans(t, f.Latest(), f.expected)
 }
 
-// TestPurgeErasesBesideALostLeaf destroys one leaf with the parity of its segment, or only with that of its stripe. No peer has a copy.
 func TestPurgeErasesBesideALostLeaf(t *testing.T) {
 	t.Parallel()
+	checkPurgesBesideALostLeaf(t, true, map[string]int{"another segment": 38_000, "another stripe": 12_000})
+}
+
+func TestKnownIssueTextInOrBesideALostLeafIsNotErased(t *testing.T) {
+	t.Parallel()
+	checkPurgesBesideALostLeaf(t, false, map[string]int{"the stripe without parity": 100, "the lost leaf": 0})
+}
+
+// checkPurgesBesideALostLeaf destroys the leaf of entry 0 with the parity of its segment, or only with that of its stripe. No peer has
+// a copy. Each of secretNumbers is an entry that is purged beside one in another segment.
+func checkPurgesBesideALostLeaf(t *testing.T, isErased bool, secretNumbers map[string]int) {
 	const entryCount, otherSegmentNumber = 40_000, 39_000
-	for name, test := range map[string]struct {
-		// secretNumber is that of the entry that is purged beside otherSegmentNumber, and entry 0 is in the lost leaf.
-		secretNumber int
-		isErased     bool
-	}{
-		"another segment":           {38_000, true},
-		"another stripe":            {12_000, true},
-		"the stripe without parity": {100, false},
-		"the lost leaf":             {0, false},
-	} {
+	for name, secretNumber := range secretNumbers {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := engine.Options{FS: vfs.NewMem(), SegmentBytes: 3 << 20}
@@ -164,13 +165,13 @@ func TestPurgeErasesBesideALostLeaf(t *testing.T) {
 				}
 				f.save(documents)
 			}
-			secret, other := f.getDocument(test.secretNumber), f.getDocument(otherSegmentNumber)
-			f.save(map[int][]byte{test.secretNumber: f.drawDocument()[:documentIDBytes], otherSegmentNumber: f.drawDocument()[:documentIDBytes]})
+			secret, other := f.getDocument(secretNumber), f.getDocument(otherSegmentNumber)
+			f.save(map[int][]byte{secretNumber: f.drawDocument()[:documentIDBytes], otherSegmentNumber: f.drawDocument()[:documentIDBytes]})
 			requireNoError(t, f.segments.Seal())
 			getSegment := func(number int) uint32 {
 				return nodetrie.FindStub(f.Latest().trees["counted"].getRoot(), getNumberKey(number)).GetLocation().GetSegment()
 			}
-			if isShared := getSegment(0) == getSegment(test.secretNumber); isShared != (name != "another segment") {
+			if isShared := getSegment(0) == getSegment(secretNumber); isShared != (name != "another segment") {
 				t.Fatalf("the lost leaf and the secret share a segment: %v, expected the opposite", isShared)
 			}
 			segmentPath := damageRecord(t, f.Store, getNumberKey(0))
@@ -181,13 +182,13 @@ func TestPurgeErasesBesideALostLeaf(t *testing.T) {
 			requireNoError(t, errors.Join(err, file.Close(), f.Scrub(t.Context(), 1<<50)))
 			requireErrorIs(t, f.repairer.rewriteDamaged(t.Context()), engine.ErrUnrepaired)
 
-			if err := f.Purge(t.Context(), newDocumentScope(secret, other)); test.isErased {
+			if err := f.Purge(t.Context(), newDocumentScope(secret, other)); isErased {
 				requireNoError(t, err)
 			} else {
 				requireErrorIs(t, err, engine.ErrCorrupt)
 			}
-			if isOnDisk(t, options.FS, other) || isOnDisk(t, options.FS, secret) == test.isErased {
-				t.Errorf("the two documents are on disk: %v and %v, expected false and %v", isOnDisk(t, options.FS, other), isOnDisk(t, options.FS, secret), !test.isErased)
+			if isOnDisk(t, options.FS, other) || isOnDisk(t, options.FS, secret) == isErased {
+				t.Errorf("the two documents are on disk: %v and %v, expected false and %v", isOnDisk(t, options.FS, other), isOnDisk(t, options.FS, secret), !isErased)
 			}
 			for _, number := range []int{1000, 12_001, otherSegmentNumber + 1} {
 				value, _, err := f.Latest().CopyValue("counted", getNumberKey(number))

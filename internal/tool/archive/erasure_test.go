@@ -30,7 +30,7 @@ func (f *fixture) deleteAccount(owner string) {
 }
 
 // The document is in use again, so no later restore or copy may delete it.
-func TestRestoreOfTheNewestStateKeepsADocumentWhoseTakedownWasUndone(t *testing.T) {
+func TestKnownIssueRestoreOfTheNewestStateKeepsADocumentWhoseTakedownWasUndone(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	f.putPosts(0, 2, 1)

@@ -166,3 +166,21 @@ func TestHalfOfTheVotersRestartOnOldDisksBesideARunningLeader(t *testing.T) {
 		c.requireProgress(25 * time.Second)
 	})
 }
+
+// The restarted voter cannot tell its disk from an old one, whose lost block only the stopped voter would have.
+func TestKnownIssueRestartAmongThreeVotersWaitsForTheStoppedOne(t *testing.T) {
+	c := startSteadyCluster(t, options{seed: 1, voterCount: 3, latency: 2 * time.Millisecond, keys: newKeyring(t, 3)})
+	restarted, stopped := c.machines[0], c.machines[2]
+	c.crashProcess(stopped)
+	c.requireProgress(10 * time.Second)
+	c.crashProcess(restarted)
+	c.runFor(time.Second)
+	height := c.history.newest.header.Height
+	c.startProcess(restarted)
+	if c.runFor(time.Minute); c.history.newest.header.Height != height {
+		t.Errorf("the height has advanced from %d to %d, expected a halt while the known issue exists", height, c.history.newest.header.Height)
+	}
+	c.startProcess(stopped)
+	c.requireProgress(25 * time.Second)
+	requireNoViolation(t, c)
+}

@@ -84,7 +84,7 @@ func TestTransferElectsNoFastClock(t *testing.T) {
 }
 
 // A voter stores no block that is ahead of its own clock, whatever other voters say about the time.
-func TestQuorumWithASlowClockCommitsNothing(t *testing.T) {
+func TestKnownIssueQuorumWithASlowClockCommitsNothing(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
 	skewed, _ := c.crashLeaderAfterClockStep(-time.Hour, 4*time.Second, false)
 	height := c.history.newest.header.Height
@@ -150,7 +150,7 @@ func TestSoleVoterAcceptsALastingClockStep(t *testing.T) {
 }
 
 // The voter cannot distinguish this step from that of TestSoleVoterAcceptsALastingClockStep.
-func TestSoleVoterStampsBlocksWithALastingWrongTime(t *testing.T) {
+func TestKnownIssueSoleVoterStampsBlocksWithALastingWrongTime(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 1, latency: time.Millisecond, keys: newKeyring(t, 1)})
 	c.machines[0].clockOffset = 24 * time.Hour
 	if c.runFor(time.Minute); !errors.Is(c.violation, errTimestamp) {
@@ -159,7 +159,7 @@ func TestSoleVoterStampsBlocksWithALastingWrongTime(t *testing.T) {
 }
 
 // To a voter whose clock is over 2 s ahead, every block looks late, so clients cannot finish a nonce exchange.
-func TestQuorumWithAFastClockCertifiesNoNonce(t *testing.T) {
+func TestKnownIssueQuorumWithAFastClockCertifiesNoNonce(t *testing.T) {
 	c := startSteadyCluster(t, options{seed: 1, voterCount: 4, latency: 2 * time.Millisecond, keys: newKeyring(t, 4)})
 	skewed, leader := c.crashLeaderAfterClockStep(3*time.Second, time.Second, false)
 	c.measureFailover(leader)
@@ -187,7 +187,7 @@ func TestResumedVoterReportsNoWrongClock(t *testing.T) {
 
 // After a power loss, the startup check admits only the longest log. Its voter restarts from an old checkpoint and
 // executes nothing, as with a clock that is behind its blocks. So it lags, and must win and transfer the leadership.
-// With 3 voters, the quorum after a power loss includes that voter: see TestQuorumWithASlowClockCommitsNothing.
+// With 3 voters, the quorum after a power loss includes that voter: see TestKnownIssueQuorumWithASlowClockCommitsNothing.
 func TestPowerLossRecoversBesideALongerLogOnALaggingVoter(t *testing.T) {
 	const recoveryLimit = 6 * time.Second
 	for _, clockOffset := range []time.Duration{-time.Hour, -10 * time.Second, 0, time.Hour} {
