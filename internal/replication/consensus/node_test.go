@@ -324,6 +324,29 @@ func TestDamageBeforeTheCheckpointCostsOnlyAnotherFetch(t *testing.T) {
 	})
 }
 
+// A replica without a state accepts a peer's only if it finds that position in its own log.
+func TestReplicaWithoutAStateFindsAPositionAfterOldDamage(t *testing.T) {
+	runClusterTest(t, func(c *testCluster) {
+		blocks := c.executeBlocks(65)
+		checkpoint := blocks[len(blocks)-1].Position
+		c.requireHeight(1, checkpoint.Height)
+		c.getNode(1).HoldLog(c.genesis)
+		c.getNode(1).ReportCheckpoint(checkpoint)
+		synctest.Wait()
+		offered := c.executeBlocks(5)[2].Position
+		requireNoError(t, c.replicas[1].stop())
+		c.replicas[1].unreadableSuffix.Store(new("3.raft"))
+		node := c.startNode(1, Position{})
+		c.requireHeight(1, offered.Height)
+		if _, err := node.FindPosition(blocks[9].Height); err == nil {
+			t.Fatal("the replica has read a block of the unreadable segment")
+		}
+		if found, err := node.FindPosition(offered.Height); err != nil || found.Index != offered.Index {
+			t.Errorf("height %d has index %d and the error %v, expected index %d", offered.Height, found.Index, err, offered.Index)
+		}
+	})
+}
+
 func TestLogsOfAllReplicasReturnAfterAReadOutage(t *testing.T) {
 	for _, suffix := range []string{".raft", "/end"} {
 		runClusterTest(t, func(c *testCluster) {

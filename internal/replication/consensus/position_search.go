@@ -15,7 +15,12 @@ func (n *Node) FindPosition(height uint64) (Position, error) {
 	if err != nil || height < cursor.Height || height > committed.Height {
 		return Position{}, fmt.Errorf("the log has the heights %d to %d, expected height %d", cursor.Height, committed.Height, height)
 	}
-	for _, start := range starts {
+	// The retention knows no checkpoint while the replica has no state.
+	stored, err := DecodePosition(n.log.GetCheckpoint().Data)
+	if err != nil {
+		return Position{}, fmt.Errorf("raft log checkpoint: %w", err)
+	}
+	for _, start := range append(starts, stored) {
 		if start.Index > cursor.Index && start.Height <= height {
 			cursor = start
 		}
