@@ -71,3 +71,13 @@ The test takes 6 minutes of CPU time on four cores, where it took under 2 on one
 | `faultcheck --kinds overload` with one overload | Not run, for lack of idle cores. Its rule [fails one fault in 17 without any overload](fault-check.md#the-overload-test-measured-the-machine) | Stays |
 | The race detector on several threads, for packages with `synctest` | One run of four packages passed with `-cpu 4` | Stays at one thread. The toolchain is still Go 1.26.8, whose [crash](bugs/race-detector-crashed.md) showed in one run of seven |
 | Skips for missing tools, privileges or records | As root, with HAProxy, promtool, `weed`, strace, Node.js and the records, every test ran but the writer of a benchmark's input | Stay. They depend on the machine, not on the product |
+
+## Limits that rose after 39b53940
+
+| Test | Verdict |
+|---|---|
+| `TestHedgesToSilentEndpointsAreBounded`: 8 large requests to 60 silent endpoints, not 7 | The 7 was wrong. [The invariant](../docs/spec/transport.md#the-invariant) promises an answer beside seven faulty endpoints, which takes an eighth request. With 13 endpoints it needs only 7, and a new case holds those to the former limit |
+| `TestStaggeredLeasesOfClientsRetainOneState`: 4 leases, not 3 | The 3 was wrong: it was met by ending the only lease of another address, which was [a bug](bugs/another-lease-ended-a-long-export.md). The test now requires that lease and the admin's, so the client under test still keeps at most 2 |
+| The set-up of the backfill test: 25 s, not 10 | Stays. It is the timeout of the calls that load the data. No promise covers their speed on shared cores, and the assertions are unchanged |
+| The two TypeScript tests of an endless body: 120 s, not 10 | Stays. They check the limit of 64 MiB, and no promise covers the time of that download. With 10 s, 1 of 7 runs failed on busy cores |
+| `TestLoadedPartitionKeepsTheTimeLimits`: 1 miss in 30 seeds | Still eased, and a known issue. [The trace and two attempts](failover-writes.md#the-trace-of-seed-28) |

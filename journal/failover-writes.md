@@ -46,3 +46,24 @@ A loaded partition that spreads over 3.6 s. In seed 47, the old leader commits a
 In seed 28, the quorum has no complete routes until 0.5 s after the last machine has applied the partition, which is 2.7 s after the block's proposal.
 
 Whether such a seed passes is partly chance. Without the last of the changes, seed 28 took 3.23 s and seed 47 passed. I then removed a second empty block that followed the first after 20 ms, which changed every schedule, and the two swapped.
+
+## The trace of seed 28
+
+Times count from the start of the partition, which spreads until 3.6 s.
+
+| Time | Event |
+|--:|---|
+| 1.37 s | The leader proposes the block that will be late, so a read must have it by 4.37 s |
+| 2.10 s | The leader applies the partition, but still reaches voters through machines that have not |
+| 2.64 to 3.39 s | It commits ten blocks, none of which gets a certificate, and so renews the leases of some voters |
+| 4.24 s | A leader is elected by all 76 voters of the quorum. A link that fails at 3.6 s is bypassed only after 500 ms of silence |
+| 4.49 s | Its first commit. Most voters had to catch up by 7 or more blocks |
+| 4.62 s | The certificate |
+
+| Build, seeds 1 to 60 | Misses | Median, p90 and maximum of the gap or the time to a read |
+|---|--:|---|
+| Unaltered | 1 | 2.13, 2.60 and 3.25 s |
+| After a stall, every commit renews a lease only for the time that its entries cover, not just the first | 2 | 2.13, 2.60 and 3.36 s |
+| A link is slow after 400 ms of silence, not 500 | 0 | 2.11, 2.40 and 2.98 s |
+
+With shorter leases the election of seed 28 came no sooner, so the routes are its limit.

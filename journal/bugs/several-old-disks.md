@@ -41,3 +41,5 @@ A flag that skipped the wait first kept those seeds, until [a range of seeds rep
 [Old disks beside a running leader](old-disks-gave-up-their-ids.md) halted the cluster for another reason.
 
 **Tests.** `several_old_disks_test.go` in the simulation and in tests/operations, and `TestInconclusiveCheckWaitsLongerForAVoterThatOpensItsFiles`.
+
+A replica rarely logs that its disk is old. That is no bug: an old disk looks like an ordinary restart, the rules above apply to both, and no document promises such a line.
