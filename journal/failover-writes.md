@@ -67,3 +67,6 @@ Times count from the start of the partition, which spreads until 3.6 s.
 | A link is slow after 400 ms of silence, not 500 | 0 | 2.11, 2.40 and 2.98 s |
 
 With shorter leases the election of seed 28 came no sooner, so the routes are its limit.
+
+The 400 ms are not kept. In the seeds 61 to 160, they missed once, with 3.21 s, against three times and up to 3.69 s; the median fell by 18 ms. One miss against four in 160 is within chance, so the former test would pass only by its seeds.
+A status comes every 300 ms, so a pause of 100 ms would make a link slow, and that cost was not measured on real replicas that lack CPU.
