@@ -6,7 +6,7 @@
 
 **Cause.** A replica looks up an offered position in its own log, from the newest checkpoint that its retention knows. Without a state that knows none, so the search read the whole log from its base, through the damage.
 
-**Fix.** The search also starts from the checkpoint that the log has stored. The tester's script now serves after 1.0 and 1.2 s. An offer below that checkpoint still needs the older segments, until the peers have a newer one.
+**Fix.** The search also starts from the checkpoint that the log has stored. The independent test's script now serves after 1.0 and 1.2 s. An offer below that checkpoint still needs the older segments, until the peers have a newer one.
 
 **Cost.** None.
 
