@@ -64,4 +64,31 @@ These runs have one voter unless stated, documents of 8 KB, writes of 100 overwr
 | 52; 57 | Full for 60 writes, of 60 s | | 408 writes from memory, no restart and no checkpoint: 5 MB is too little to clean |
 
 The many restarts remain open. Commits wait for the cleaner only during a pass, so they fill a small room while it waits for a checkpoint. Each of those restarts advances the checkpoint.
-A wait between passes must not keep back the block whose certificate that checkpoint needs, and was not built.
+
+## Removing the restarts
+
+One voter on a tmpfs, with its log on another disk, took writes of 100 random overwrites of 8 KB in a closed loop. A purge was due each 5 s. One run each, on four busy cores.
+
+| State; disk, MiB | Version | Time, s | Writes | Restarts | Longest time without a receipt, s | Purge | Backup |
+|---|---|--:|--:|--:|--:|---|---|
+| 82; 102 | 0afaa1d2 | 30 | 329 | 8 | 3.1 | None | Failed |
+| 664; 764 | 0afaa1d2 | 30 | 599 | 7 | 7.9 | None | Not run |
+| 666; 832, with the log | 0afaa1d2 | 30 | 1,486 | 0 | 0.3 | Finished | Not run |
+| 329; 378 | Commits wait for the cleaner | 20 | 378 | 6 | 4.0 | None | Not run |
+| 82; 102 | Chosen | 40 | 633 | 48 | 7.8 | Finished | Finished |
+| 329; 378 | Chosen | 40 | 719 | 23 | 6.6 | Finished | Finished |
+| 82; 98, one of four voters | 0afaa1d2 | 30 | 400 | 8 | 0.2 | None | From the cluster |
+| The same | Chosen | 40 | 532 | 64 | 0.2 | Finished | From the cluster |
+| 82; 90, and 45; 59 with documents of 100 B | Both | 30 to 40 | | 1 to 3 | 2.3 to 5.2 | None | Refused, with the remedy |
+
+In the last row a restart frees under 1 MiB, so no checkpoint fits again. Such a disk is full, and needs more space.
+
+| Option | Result |
+|---|---|
+| [Each commit waits for a pass and a checkpoint](prototypes/commits-wait-for-the-cleaner.patch) while the garbage exceeds its limit | The disk still filled. A pass freed 0.4 MB, and a commit made 0.8 MB of garbage. A second pass needs the space of the first, which returns only when two later heights have replaced the served ones. So a commit waits for its own successors |
+| Release those segments under the served roots | Their readers and the next block's execution may hold a location in them, and would take the failed read for damage. Not built |
+| The leader proposes only empty blocks until its cleaner has caught up | Those would free the space, at about 0.4 MB for three blocks here (calculated). But one leader's disk would limit the whole cluster, and no follower would be protected. Not built |
+| A purge stores its progress | It also needs space, which the writes take first. Not built |
+| **Keep the restart, and [let a purge and a backup survive it](bugs/restarts-for-space-ended-purges-and-backups.md)** | Chosen. It changes nothing on the path of a commit |
+
+The restarts remain open. They also end each pass of the scrubber, which starts at a random segment after one `checkpoint_interval`, so it reads nothing while they are more frequent than that.

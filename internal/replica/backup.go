@@ -37,10 +37,12 @@ func (r *Replica) acquireBackupLease(ctx context.Context, holder *backupHolder, 
 	defer survey.requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// A replica that is behind may choose a state sync, which replaces its pipeline.
+	// A replica that is behind may choose a state sync, and one with a full disk may restart. Both replace its pipeline.
 	for deadline := (time.Time{}); ; {
 		if p := r.pipeline.Load(); p != nil {
-			if leases, held, err := p.acquireBackupLease(ctx, holder, survey, allowsLoss); err == nil || r.pipeline.Load() == p {
+			leases, held, err := p.acquireBackupLease(ctx, holder, survey, allowsLoss)
+			hasNoSpace := isDiskFull(err) || p.checkpointer.diskFault.Load() != nil
+			if err == nil || r.pipeline.Load() == p && (!hasNoSpace || !p.shouldRestartForSpace(0)) {
 				return leases, held, err
 			}
 		}

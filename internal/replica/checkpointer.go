@@ -129,7 +129,10 @@ func (c *checkpointer) run(ctx context.Context) error {
 			// The previous checkpoint and the log are intact, so the replica goes on from memory.
 			r.logger.Error("checkpoint failed", "error", err)
 			c.diskFault.Store(&err)
-			if failureCount++; c.pipeline.estimateRestartGain() >= minGainBytes && failureCount >= maxFullDiskAttemptCount {
+			failureCount++
+			// A replay that continued from memory would take new writes, and each restart would find its checkpoint further behind.
+			isReplaying := r.reclaimer.isRecovering && r.GetNewestRoot() == nil
+			if c.pipeline.shouldRestartForSpace(0) && (failureCount >= maxFullDiskAttemptCount || isReplaying) {
 				return fmt.Errorf("%w; %w", err, errHasRoom)
 			}
 			sleep(ctx, recoveryDelay)

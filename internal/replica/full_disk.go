@@ -72,8 +72,12 @@ func (r *Replica) openStoreWithRoom(ctx context.Context) (*openedStore, error) {
 	}
 	if s.isRecovering {
 		startBytes := opened.GetStatistics().DiskBytes
-		if err := opened.ReclaimSpace(ctx); err != nil {
+		if err = opened.ReclaimSpace(ctx); err != nil {
 			r.logger.Error("freeing the state's garbage failed", "error", err)
+		} else if err = r.purgeBeforeReplay(ctx, opened); err != nil {
+			r.logger.Error("purge failed", "error", err)
+		}
+		if err != nil {
 			// The next Open removes the copies that no checkpoint has.
 			if err := opened.Close(); err != nil {
 				return nil, err
@@ -141,14 +145,19 @@ func (r *Replica) runConsensus(ctx context.Context, node *consensus.Node) error 
 		if p == nil || r.paths.IsOriginalRedundant() {
 			return err
 		}
-		gainBytes := node.MeasureLogBefore(r.reclaimer.checkpointIndex.Load()) + p.estimateRestartGain()
-		if gainBytes >= minGainBytes || !isDiskFull(probeSpace(r.paths.Log, minRoomBytes)) {
+		if p.shouldRestartForSpace(node.MeasureLogBefore(r.reclaimer.checkpointIndex.Load())) || !isDiskFull(probeSpace(r.paths.Log, minRoomBytes)) {
 			return fmt.Errorf("%w; %w", err, errHasRoom)
 		}
 		if !sleep(ctx, recoveryDelay) {
 			return err
 		}
 	}
+}
+
+// shouldRestartForSpace reports whether a restart frees minGainBytes, including logGainBytes of the log, and ends no backup. A backup keeps
+// all that writes replace, so on a nearly full disk every one would otherwise be ended.
+func (p *pipeline) shouldRestartForSpace(logGainBytes int64) bool {
+	return logGainBytes+p.estimateRestartGain() >= minGainBytes && !p.checkpointer.leases.hasBackup()
 }
 
 // estimateRestartGain returns the space that a restart frees on the state's disk, or 0 unless that is the full one.

@@ -158,6 +158,20 @@ func (t *leaseTable) checkLimits(holder any) error {
 	return t.checkClientLimitsLocked(holder, nil)
 }
 
+// hasBackup reports whether a backup holds a lease.
+func (t *leaseTable) hasBackup() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, held := range t.leases {
+		for holder := range held.lastUseByHolder {
+			if _, isBackup := holder.(*backupHolder); isBackup {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func (t *leaseTable) getCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

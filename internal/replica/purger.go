@@ -13,6 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
 	"github.com/proofjoin/proofjoin/internal/replication/checkpoint"
 	"github.com/proofjoin/proofjoin/internal/state"
+	"github.com/proofjoin/proofjoin/internal/store"
 )
 
 const (
@@ -85,7 +86,7 @@ func (p *pipeline) waitForPurgeCheck(ctx context.Context) bool {
 
 // purgeUpTo erases the documents that were taken down after last and up to root, and returns the current record.
 func (p *pipeline) purgeUpTo(ctx context.Context, root *Root, last purgeRecord) (purgeRecord, error) {
-	next, start := purgeRecord{purgeRecordVersion, root.Header.Height, root.Header.Time()}, time.Now()
+	next := purgeRecord{purgeRecordVersion, root.Header.Height, root.Header.Time()}
 	pin, err := root.Snapshot.Pin()
 	if err != nil {
 		return last, err
@@ -104,21 +105,53 @@ func (p *pipeline) purgeUpTo(ctx context.Context, root *Root, last purgeRecord) 
 			return last, ctx.Err()
 		}
 	}
-	if len(scope.Trees) > 0 {
-		before := p.store.GetStatistics()
-		if err := p.store.Purge(ctx, scope); err != nil {
-			return last, err
-		}
-		after := p.store.GetStatistics() // The written bytes include those of the concurrent blocks.
-		p.replica.logger.Info("purged taken-down documents", "height", next.Height, "trees", scope.Trees, "whole_trees", scope.WholeTrees,
-			"documents", len(scope.Fingerprints), "duration", time.Since(start), "disk_bytes", before.DiskBytes, "written_bytes", after.WrittenBytes-before.WrittenBytes,
-			"cleaned_bytes", after.CleanedBytes-before.CleanedBytes, "zeroed_bytes", after.ZeroedBytes-before.ZeroedBytes)
+	if err := p.replica.runPurge(ctx, p.store, p.store.Purge, scope, next.Height); err != nil {
+		return last, err
 	}
-	data, err := json.Marshal(next)
+	return next, savePurgeRecord(p.replica.paths.Purged, next)
+}
+
+// purgeBeforeReplay runs the purge that is due at the checkpoint of opened, which nothing else uses yet. Beside writes that outrun the
+// cleaner, a purge would find no space, or the next restart would end it.
+func (r *Replica) purgeBeforeReplay(ctx context.Context, opened *openedStore) error {
+	position := opened.metadata.Position
+	next := purgeRecord{purgeRecordVersion, position.Height, time.UnixMicro(position.Timestamp)}
+	last, _ := loadPurgeRecord(r.paths.Purged) // purgeTakedowns reports and ignores an unusable record.
+	if last.Height >= next.Height || !r.isPurgeDue(last.Time, next.Time) {
+		return nil
+	}
+	scope, err := state.GetPurgeScope(opened.Latest(), last.Height)
 	if err != nil {
-		return next, err
+		return err
 	}
-	return next, atomicfile.Write(p.replica.paths.Purged, data, 0o600)
+	if err := r.runPurge(ctx, opened.Store, opened.PurgeExclusively, scope, next.Height); err != nil {
+		return err
+	}
+	return savePurgeRecord(r.paths.Purged, next)
+}
+
+// runPurge calls purge, which is a method of target, and logs its cost. It does nothing for an empty scope.
+func (r *Replica) runPurge(ctx context.Context, target *store.Store, purge func(context.Context, store.PurgeScope) error, scope store.PurgeScope, height uint64) error {
+	if len(scope.Trees) == 0 {
+		return nil
+	}
+	before, start := target.GetStatistics(), time.Now()
+	if err := purge(ctx, scope); err != nil {
+		return err
+	}
+	after := target.GetStatistics() // The written bytes include those of the concurrent blocks.
+	r.logger.Info("purged taken-down documents", "height", height, "trees", scope.Trees, "whole_trees", scope.WholeTrees,
+		"documents", len(scope.Fingerprints), "duration", time.Since(start), "disk_bytes", before.DiskBytes, "written_bytes", after.WrittenBytes-before.WrittenBytes,
+		"cleaned_bytes", after.CleanedBytes-before.CleanedBytes, "zeroed_bytes", after.ZeroedBytes-before.ZeroedBytes)
+	return nil
+}
+
+func savePurgeRecord(path string, record purgeRecord) error {
+	data, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(path, data, 0o600)
 }
 
 // removeLaterPurgeRecord removes the record if it is above height, which is that of a store that has executed no

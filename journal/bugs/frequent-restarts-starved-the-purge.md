@@ -8,6 +8,6 @@
 
 **Fix.** The time of the next check belongs to the replica. In two runs of that test it purged; beside the second, the former build did not. No independent test has tried to break this fix.
 
-**Cost.** A purge can start during the replay after such a restart. A purge that takes longer than the time between two restarts still never ends, and the scrubber still starts anew with each pipeline.
+**Cost.** A purge can start during the replay after such a restart. A purge that takes longer than the time between two restarts [was fixed later](restarts-for-space-ended-purges-and-backups.md).
 
 **Test.** `TestPipelinesThatEndWithinTheCheckpointIntervalStillCheckForAPurge`.

@@ -79,17 +79,23 @@ func (d smallDisk) waitForLogReserve() {
 // largeProfilesPerWrite makes a write of about 800 KB.
 const largeProfilesPerWrite = 100
 
+// newLargeProfiles returns the operations of one write of putLargeProfiles.
+func newLargeProfiles(random *rand.ChaCha8, first, stride int) (operations []proofjoin.Operation) {
+	text := make([]byte, 6000)
+	for index := range largeProfilesPerWrite {
+		_, _ = random.Read(text)
+		operations = append(operations, social.PutProfile(fmt.Sprintf("large%07d", first+index*stride), "name", base64.StdEncoding.EncodeToString(text)))
+	}
+	return operations
+}
+
 // putLargeProfiles writes count profiles of 8 KB with random text, with every stride-th number from first on. It repeats a write that a
 // restart of the replica has failed, for up to a minute.
 func (f *fixture) putLargeProfiles(first, count, stride int) {
 	f.t.Helper()
-	random, text := rand.NewChaCha8([32]byte{byte(f.session.Height()), byte(f.session.Height() >> 8)}), make([]byte, 6000)
+	random := rand.NewChaCha8([32]byte{byte(f.session.Height()), byte(f.session.Height() >> 8)})
 	for start := 0; start < count; start += largeProfilesPerWrite {
-		var operations []proofjoin.Operation
-		for index := start; index < start+largeProfilesPerWrite; index++ {
-			_, _ = random.Read(text)
-			operations = append(operations, social.PutProfile(fmt.Sprintf("large%07d", first+index*stride), "name", base64.StdEncoding.EncodeToString(text)))
-		}
+		operations := newLargeProfiles(random, first+start*stride, stride)
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 			_, err := f.session.Write(f.t.Context(), f.key, operations...)
 			if err == nil {
@@ -170,11 +176,7 @@ func TestReplicaDoesNotRestartOnADiskThatIsTooSmall(t *testing.T) {
 	disk.fill()
 	f.putLargeProfiles(0, 2000, 1)
 	disk.free(12 << 20)
-	countLogLines := func(message string) int {
-		content, err := os.ReadFile(filepath.Join(f.Replicas[0].Directory, cluster.LogFileName))
-		requireNoError(t, err)
-		return strings.Count(string(content), message)
-	}
+	countLogLines := func(message string) int { return strings.Count(f.readLog(), message) }
 	expectedCount := countLogLines("checkpoint failed") + 5
 	f.waitForStatus(0, "has failed five more checkpoints", func(api.Status) bool { return countLogLines("checkpoint failed") >= expectedCount })
 	if restartCount := countLogLines("replica restarts"); restartCount != 0 {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/store/segment"
 )
 
@@ -117,4 +120,29 @@ func (s *Store) ReclaimSpace(ctx context.Context) error {
 		before = after
 	}
 	return nil
+}
+
+// PurgeExclusively is Purge for a store that has just been opened, and that nobody else uses yet. It makes the commits and the
+// checkpoints for which Purge waits, and expires every snapshot before the latest.
+func (s *Store) PurgeExclusively(ctx context.Context, scope engine.PurgeScope) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var isFinished atomic.Bool
+	group.Go(func() error {
+		defer isFinished.Store(true)
+		return s.Purge(ctx, scope)
+	})
+	group.Go(func() error {
+		for ; !isFinished.Load() && ctx.Err() == nil; engine.Sleep(ctx, purgePollInterval) {
+			latest, err := s.NewBatch().Commit()
+			if err == nil && s.NeedsCheckpoint() {
+				err = s.Checkpoint(latest, s.Metadata())
+			}
+			if err != nil {
+				return err
+			}
+			s.ExpireBefore(latest)
+		}
+		return nil
+	})
+	return group.Wait()
 }

@@ -123,6 +123,23 @@ func TestPurgeWaitsForItsRemovedSegments(t *testing.T) {
 	})
 }
 
+func TestExclusivePurgeCopiesMoreThanIsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, fs := openOnSmallDisk(t, 4<<20)
+		root := store.Latest().Root()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		requireNoError(t, store.PurgeExclusively(ctx, engine.PurgeScope{Trees: []string{"tree"}, WholeTrees: []string{"tree"}}))
+		if cleanedBytes := store.GetStatistics().CleanedBytes; cleanedBytes < 8<<20 || fs.hasOverflowed.Load() {
+			t.Errorf("the purge cleaned %d bytes, expected twice the free space, and no overflow (%v)", cleanedBytes, fs.hasOverflowed.Load())
+		}
+		if store = reopenStore(t, store, store.options); store.Latest().Root() != root || string(store.Metadata()) != "metadata" {
+			t.Errorf("the store has root %x and metadata %q, expected those from before", store.Latest().Root(), store.Metadata())
+		}
+		checkDisk(t, store)
+	})
+}
+
 // overwriteAll replaces every step-th value, and frees all that no view keeps.
 func overwriteAll(t *testing.T, store *Store, step int) {
 	putRandomValues(t, store, smallDiskValueCount, smallDiskValueBytes, func(number int) bool { return number%step == 0 })
