@@ -70,6 +70,8 @@ A collision of the 8-byte hashes can only make an operation count.
 
 The runs vary by more than the change, so the profile is the better figure. Each early block reads the hashes of its interval again.
 
+On a real replica, a `block_interval` of 20 ms stood in for a backlog. An account with one free operation and `max_operations` 1 applied 186 puts in 9 to 10 s before, and 95 after, in one run each.
+
 ## Earlier releases
 
 The commands of 57db603 parse the declared schema before each write, and refuse an unknown key. With a quota in the bundled schema, `put` and `import` would have failed on every new
