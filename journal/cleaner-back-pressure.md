@@ -42,6 +42,9 @@ The write capacity, with the fixes for [long records](bugs/cleaner-overcounted-l
 With the later changes too, up to [the ratio of 32%](node-cleaner.md#the-ratio-after-the-parity-of-the-index), 24 s after the warm-up gave 4,400, 4,500 and 4,000 writes/s before, and 7,400, 3,400 and 4,500 after.
 The load average was 46 to 84, and the noise exceeds any difference. An idle machine has to repeat both comparisons.
 
+A commit holds `writerMutex`, for which the cleaner waits, while half of its leaves load. One run had both: 1.5 million documents of 400 B in 512 MiB, on ext4, with 23,000 random overwrites a second for 60 s.
+It loaded 1.2 million leaves and cleaned 827 MB. No call failed, and the longest time without a receipt was 0.3 s. The files grew from 0.8 to 1.26 GB, so a longer run has to show their bound.
+
 The gaps under inserts alone had [another cause](bugs/checkpoint-of-inserts-held-commits.md).
 
 ## Open

@@ -92,3 +92,8 @@ In the last row a restart frees under 1 MiB, so no checkpoint fits again. Such a
 | **Keep the restart, and [let a purge and a backup survive it](bugs/restarts-for-space-ended-purges-and-backups.md)** | Chosen. It changes nothing on the path of a commit |
 
 The restarts remain open. They also end each pass of the scrubber, which starts at a random segment after one `checkpoint_interval`, so it reads nothing while they are more frequent than that.
+
+## A backup on 2.7 times the state
+
+With the log on the same disk, and a backup of 38 s under those overwrites, 329 MiB on 889 MiB had no error and at most 0.3 s without a receipt. 82 MiB on 222 MiB filled its disk, and committed nothing for 36 s.
+Twice that state leaves 58 MiB, which is less than one segment of the log, so that disk is below [the documented size](../docs/storage.md#sizing).

@@ -35,6 +35,8 @@ If all fail, a query fails alone, and a block falls back to a state sync by diff
 **A wrong guess:** that every version that a replica reads exists on its peers. A commit that exceeds the cache applies its deletions, evicts, and reads the leaf again for its insertions.
 No peer ever has that version. The test with random layouts found it, and such a leaf now stays cached.
 
+A restoration from parity reads its whole stripe for each leaf. That was left (from the code): only a damaged record is restored, and a restorable stripe has at most 10 damaged sectors, which hold about 16 records of 2.5 KB. Lost stripes and unreadable sectors are remembered.
+
 ## The index
 
 While a replica runs, the index is in memory, so its damage needs no peer. At a start, a damaged partition takes the locations and deltas of up to 1,024 leaves with it.
