@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
+	"github.com/proofjoin/proofjoin/internal/client/storage"
 	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
 
@@ -93,7 +94,7 @@ func (s *Session) open(clusterJSON, optionsJSON string, transport Transport) (er
 	return err
 }
 
-// Close cancels all calls, and closes the storage. A write that has been sent ends with an unknown outcome.
+// Close cancels all calls, and closes the storage after its change in progress. A write that has been sent ends with an unknown outcome.
 func (s *Session) Close() {
 	s.mutex.Lock()
 	wasClosed := s.isClosed
@@ -109,7 +110,11 @@ func (s *Session) Close() {
 		s.client.Close()
 	}
 	if s.storage != nil {
-		s.storage.Close()
+		// The save of a page can outlast its query.
+		_ = storage.GetLocks(storageAdapter{s.storage}).RunLocked(func() error {
+			s.storage.Close()
+			return nil
+		})
 	}
 }
 

@@ -39,11 +39,13 @@ func OpenDirectory(path string) (*Directory, error) {
 	return &Directory{path: path, lock: lock}, nil
 }
 
-// Close releases the lock. The other methods fail from then on.
+// Close waits for a session's change in progress, and releases the lock. The other methods fail from then on.
 func (d *Directory) Close() error {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.lock.Close()
+	return GetLocks(d).RunLocked(func() error {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		return d.lock.Close()
+	})
 }
 
 // accessFile calls function with the path of name, unless d is closed.
