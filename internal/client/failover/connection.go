@@ -47,7 +47,7 @@ func (e *exchange) abortAfter(delay time.Duration) {
 	})
 }
 
-// discardUnreceivedBytes closes the connection of a canceled request if the pool has ended, or if it was a download and the endpoint's
+// discardUnreceivedBytes closes the connection of a canceled request if the pool has ended, or if it was a download and its host's
 // only request. The reset of an HTTP/2 stream does not recall what the replica has written, which would take the downlink from others.
 func (e *exchange) discardUnreceivedBytes() {
 	isUnused := e.pool.ctx.Err() != nil || e.isMultiplexed && e.target.openCount.Load() == 1

@@ -24,8 +24,9 @@ var ErrUnknownPath = errors.New("HTTP status 404")
 type address struct {
 	name    string
 	baseURL *url.URL
-	// openCount is the number of requests to the endpoint that have not ended.
-	openCount atomic.Int32
+	// openCount is the number of requests to the endpoint's host and port that have not ended. Endpoints that differ only in
+	// their paths share it, as they share connections.
+	openCount *atomic.Int32
 	// retireTime is when an attempt last found the endpoint's connection silent. Pool.mutex guards it.
 	retireTime instant
 	// isRetiring makes the next request the last on its connection. That replaces an HTTP/2 connection, which a busy

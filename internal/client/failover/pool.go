@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,6 +86,8 @@ type Pool struct {
 	mutex         sync.Mutex
 	table         table
 	idleCloseTime instant
+	// openCounts holds each address.openCount by host and port.
+	openCounts map[string]*atomic.Int32
 }
 
 // NewPool returns a pool that works until ctx ends, or an error that names an invalid endpoint.
@@ -92,7 +95,7 @@ func NewPool(ctx context.Context, config Config) (*Pool, error) {
 	if config.Random == nil {
 		config.Random = rand.Float64
 	}
-	pool := &Pool{config: config, ctx: ctx, origin: time.Now().Add(-time.Hour)}
+	pool := &Pool{config: config, ctx: ctx, origin: time.Now().Add(-time.Hour), openCounts: map[string]*atomic.Int32{}}
 	pool.table = table{config: &pool.config, budget: maxBudget, lastRoute: uint32(config.Random() * math.MaxUint32)}
 	return pool, pool.SetEndpoints(api.EndpointList{Endpoints: config.Endpoints, MemberCount: len(config.Endpoints)})
 }
@@ -118,7 +121,9 @@ func (p *Pool) SetEndpoints(list api.EndpointList) error {
 			if err != nil || baseURL.Host == "" || baseURL.Scheme != "http" && baseURL.Scheme != "https" {
 				return fmt.Errorf("endpoint is %q, expected a URL such as http://host:port", name)
 			}
-			target, isChanged = &endpoint{address: &address{name: name, baseURL: baseURL}, route: t.newRoute()}, true
+			host := strings.TrimSuffix(baseURL.Host, ":443")
+			p.openCounts[host] = cmp.Or(p.openCounts[host], new(atomic.Int32))
+			target, isChanged = &endpoint{address: &address{name: name, baseURL: baseURL, openCount: p.openCounts[host]}, route: t.newRoute()}, true
 		}
 		endpoints = slices.Insert(endpoints, len(endpoints)-int(p.config.Random()*float64(len(endpoints)+1)), target)
 	}
