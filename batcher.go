@@ -30,11 +30,11 @@ const (
 	maxBatchBytes = 1<<20 - 4<<10
 )
 
-// The states of a submission. The write of an abandoned one stays unresolved, because no caller may get its result.
+// The states of a submission. The result of an unawaited one leaves its write unresolved, because no caller may get that.
 const (
-	submissionAwaited = iota
+	submissionUnawaited = iota
+	submissionAwaited
 	submissionAnswered
-	submissionAbandoned
 )
 
 // submission is one effort, of at most Options.Timeout, to get the result of a write.
@@ -43,7 +43,7 @@ type submission struct {
 	done  chan struct{}
 	// failure explains the delay to a caller that stops waiting.
 	failure atomic.Pointer[failover.Failure]
-	// state leaves submissionAwaited once, by whichever comes first: the result, or a Wait that gives up.
+	// state is submissionAwaited while a Wait runs. A result during that time makes it submissionAnswered, which is final.
 	state atomic.Int32
 	// receipt and err are valid once done is closed. Only the batch's goroutine uses isFinished.
 	receipt    Receipt

@@ -103,13 +103,15 @@ func (u *unresolvedWrites) buildIndex() {
 	}
 }
 
-func (u *unresolvedWrites) remove(id WriteID) {
-	if id == u.firstID {
+// remove returns the record of id, or nil if the set had none.
+func (u *unresolvedWrites) remove(id WriteID) *writeRecord {
+	if first := u.first; first != nil && id == u.firstID {
 		u.first = nil
+		return first
 	}
 	record := u.byID[id]
 	if record == nil {
-		return
+		return nil
 	}
 	delete(u.byID, id)
 	for _, target := range record.Targets {
@@ -118,16 +120,13 @@ func (u *unresolvedWrites) remove(id WriteID) {
 			delete(u.byTarget, target)
 		}
 	}
+	return record
 }
 
-// clearTargets keeps the record of id, if any, but as no predecessor of later writes.
-func (u *unresolvedWrites) clearTargets(id WriteID) {
-	if u.buildIndex(); u.byID[id] != nil {
-		record := *u.byID[id]
-		record.Targets = []uint64{}
-		u.remove(id)
-		u.add(id, &record)
-	}
+// addWithoutTargets adds record as no predecessor of later writes.
+func (u *unresolvedWrites) addWithoutTargets(id WriteID, record writeRecord) {
+	record.Targets = []uint64{}
+	u.add(id, &record)
 }
 
 // removeExpired drops, in amortized constant time, records that expired by timestamp.

@@ -223,9 +223,10 @@ func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
 	}
 	current := p.submission
 	p.mutex.Unlock()
+	current.state.CompareAndSwap(submissionUnawaited, submissionAwaited)
 	select {
 	case <-ctx.Done():
-		if current.state.CompareAndSwap(submissionAwaited, submissionAbandoned); current.state.Load() == submissionAnswered {
+		if current.state.CompareAndSwap(submissionAwaited, submissionUnawaited); current.state.Load() == submissionAnswered {
 			<-current.done
 		}
 	case <-current.done:
@@ -246,23 +247,28 @@ func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
 			p.submission = nil
 		}
 		p.mutex.Unlock()
-	} else if current.state.Load() == submissionAbandoned {
-		// The height is saved. After an error, the saved form only lists the write for longer.
+	} else if current.state.Load() != submissionAnswered {
+		// The height is saved. After an error, the session only lists the write for longer.
 		_ = p.session.recordResult(p.id, true)
 	}
 	return current.receipt, current.err
 }
 
-// recordResult saves that the write has a result. It stays unresolved unless isDelivered, which means that the app gets that.
+// recordResult saves that the write has a result. It stays unresolved after an error, and unless isDelivered, which means that
+// the app gets that result.
 func (s *Session) recordResult(id WriteID, isDelivered bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isDelivered {
-		s.unresolved.remove(id)
-	} else {
-		s.unresolved.clearTargets(id)
+	record := s.unresolved.remove(id)
+	if record != nil && !isDelivered {
+		s.unresolved.addWithoutTargets(id, *record)
 	}
-	return s.syncSharedLocked()
+	err := s.syncSharedLocked()
+	if record != nil && isDelivered && err != nil {
+		s.unresolved.addWithoutTargets(id, *record)
+		delete(s.shared.storedIDs, id) // The failed save may have taken effect, which must not count as another process's resolution.
+	}
+	return err
 }
 
 // finishWrite records a result that is not write.Pending and was proven at provenHeight.

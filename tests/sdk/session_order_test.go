@@ -81,9 +81,7 @@ func TestReadShowsAWriteThatWasResolvedWithoutAReceipt(t *testing.T) {
 		serveOld := cluster.serveAt(oldHeight)
 		_, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
 		requireSuccess(t, err)
-		for len(session.ListUnresolved()) > 0 {
-			time.Sleep(time.Millisecond)
-		}
+		time.Sleep(2 * blockInterval)
 		cluster.interceptPath(api.QueryPath, func(request exchange) ([]byte, error) {
 			if decode[api.QueryRequest](t, request.body).Root.MinHeight <= oldHeight {
 				return serveOld(request)

@@ -242,11 +242,16 @@ func TestUnknownOutcomeIsListedForAsLongAsItCanBeResolved(t *testing.T) {
 		for round, expectedCount := range []int{1, 0} {
 			time.Sleep(write.ResultRetention)
 			// The session sweeps its records when their number has doubled.
+			var pendingWrites []*proofjoin.PendingWrite
 			for index := range 2 << round {
-				_, err := session.Submit(t.Context(), cluster.admin, putProfile(fmt.Sprint(index), ""))
+				pending, err := session.Submit(t.Context(), cluster.admin, putProfile(fmt.Sprint(index), ""))
+				requireSuccess(t, err)
+				pendingWrites = append(pendingWrites, pending)
+			}
+			for _, pending := range pendingWrites {
+				_, err := pending.Wait(t.Context())
 				requireSuccess(t, err)
 			}
-			time.Sleep(time.Second)
 			if unresolved := session.ListUnresolved(); len(unresolved) != expectedCount {
 				t.Errorf("unresolved writes are %v, expected %d", unresolved, expectedCount)
 			}
