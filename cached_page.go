@@ -80,15 +80,15 @@ func (s *sessionStorage) loadResult(request *api.QueryRequest) (_ *Result, page 
 	if err != nil {
 		return nil, nil, err
 	}
-	cached := s.client.schema.Load()
-	if page == nil || cached == nil {
+	current := s.getSchema()
+	if page == nil || current == nil {
 		return nil, nil, fmt.Errorf("%w: the storage has no page for this query, its parameters and its cursor", ErrNotCached)
 	}
-	result := &Result{schema: cached.schema, header: &page.Header, workspace: newWorkspace()}
+	result := &Result{schema: current, header: &page.Header, workspace: newWorkspace()}
 	result.Info = Info{Height: page.Header.Height, RootTime: page.Header.Time().UTC(), StateRoot: page.Header.StateRoot, IsCached: true}
 	start, proof := time.Now(), &result.workspace.proof
 	if err = proof.Verify(page.Proof, page.Header.StateRoot, page.HeldParts...); err == nil {
-		if hash, _, _ := proof.LookupPartHash(schema.Tree, []byte(schema.TreeKey), 0); hash != cached.schema.Hash {
+		if hash, _, _ := proof.LookupPartHash(schema.Tree, []byte(schema.TreeKey), 0); hash != current.Hash {
 			result.Release()
 			return nil, nil, fmt.Errorf("%w: the page was read under another schema", ErrNotCached)
 		}

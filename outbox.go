@@ -80,9 +80,9 @@ func (o *Outbox) Enqueue(ctx context.Context, label string, operations ...Operat
 	}
 	// This schema only checks the documents. Flush encodes them by a proven one.
 	c := o.session.client
-	if cached := c.schema.Load(); (cached == nil || encode(cached.schema) != nil) && (c.expectedSchema == nil || encode(c.expectedSchema) != nil) {
+	if stored := o.session.storage.getSchema(); (stored == nil || encode(stored) != nil) && (c.expectedSchema == nil || encode(c.expectedSchema) != nil) {
 		if err := c.useSchema(ctx, o.session.newReadScope(), encode); err != nil {
-			return 0, explainUnencodedEntry(err, cached, encode)
+			return 0, explainUnencodedEntry(err, stored, encode)
 		}
 	}
 	entry, err := storage.NewOutboxEntry(o.account, []byte(label), encoded)
@@ -97,11 +97,11 @@ func (o *Outbox) Enqueue(ctx context.Context, label string, operations ...Operat
 }
 
 // explainUnencodedEntry reports an invalid document as such, also while the client cannot look for a newer schema.
-func explainUnencodedEntry(err error, cached *schemaCache, encode func(*schema.Schema) error) error {
-	if cached == nil || errors.Is(err, ErrInvalidRequest) {
+func explainUnencodedEntry(err error, stored *schema.Schema, encode func(*schema.Schema) error) error {
+	if stored == nil || errors.Is(err, ErrInvalidRequest) {
 		return err
 	}
-	return fmt.Errorf("%w: by the stored schema, %w; reading the current one failed: %s", ErrInvalidRequest, encode(cached.schema), err.Error())
+	return fmt.Errorf("%w: by the stored schema, %w; reading the current one failed: %s", ErrInvalidRequest, encode(stored), err.Error())
 }
 
 // ListPending returns the entries without a delivered outcome, in order. It fails while one is damaged, which Flush removes.

@@ -17,13 +17,15 @@ import (
 // own, whose failure then gives it an informative error.
 const refreshLockTimeout = 2 * time.Second
 
-// schemaCache is a proven schema.
+// schemaCache is a proven schema, or that of a storage.
 type schemaCache struct {
 	schema *schema.Schema
 	// height is that of the root under which the schema was first proven.
 	height uint64
 	// isSuspect means that the cluster rejected a write that the schema had accepted, so it has probably changed.
 	isSuspect atomic.Bool
+	// isProven is false for the schema of a storage until a proof has had its hash. That of another storage may be newer.
+	isProven atomic.Bool
 }
 
 // isSchemaUsable reports whether the client has a schema by which to encode a write.
@@ -45,6 +47,9 @@ func (c *Client) resolveSchema(proof *trie.Proof, cached *schemaCache, height ui
 			if candidate.isSuspect.Load() {
 				candidate.isSuspect.Store(false)
 			}
+			if !candidate.isProven.Load() {
+				candidate.isProven.Store(true)
+			}
 			return candidate, nil
 		}
 	}
@@ -59,6 +64,7 @@ func (c *Client) resolveSchema(proof *trie.Proof, cached *schemaCache, height ui
 		}
 	}
 	resolved := &schemaCache{schema: parsed, height: height}
+	resolved.isProven.Store(true)
 	trust.StoreIfNewer(&c.schema, resolved, func(cache *schemaCache) uint64 { return cache.height })
 	return resolved, nil
 }

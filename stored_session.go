@@ -94,6 +94,14 @@ func (s *sessionStorage) loadSchema() error {
 	return nil
 }
 
+// getSchema returns the client's schema if that is proven or the storage had none, and otherwise the storage's own. It may be nil.
+func (s *sessionStorage) getSchema() *schema.Schema {
+	if cached := s.client.schema.Load(); cached != nil && (cached.isProven.Load() || s.openedSchema == nil) {
+		return cached.schema
+	}
+	return s.openedSchema
+}
+
 // updateSession saves only what has changed.
 func (s *sessionStorage) updateSession(merge func([]byte) ([]byte, error)) error {
 	stored, err := s.Load(sessionRecordName)
@@ -104,11 +112,11 @@ func (s *sessionStorage) updateSession(merge func([]byte) ([]byte, error)) error
 	if err != nil {
 		return err
 	}
-	if cached := s.client.schema.Load(); cached != nil && cached.schema.Hash != s.schemaHash {
-		if err := s.Save(schemaRecordName, cached.schema.JSON); err != nil {
+	if current := s.getSchema(); current != nil && current.Hash != s.schemaHash {
+		if err := s.Save(schemaRecordName, current.JSON); err != nil {
 			return err
 		}
-		s.schemaHash = cached.schema.Hash
+		s.schemaHash = current.Hash
 	}
 	if bytes.Equal(merged, stored) {
 		return nil

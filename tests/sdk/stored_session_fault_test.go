@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -143,4 +144,80 @@ func TestWriteWhoseCallerGaveUpStaysUnresolvedUntilACallReturnsItsOutcome(t *tes
 			})
 		})
 	}
+}
+
+func TestAppliedWriteStaysUnresolvedUntilACallReturnsItsOutcome(t *testing.T) {
+	for _, trigger := range []string{"no Wait", "a failed save", "a failed save that takes effect"} {
+		t.Run(trigger, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				storage := &failingStorage{memoryStorage: newMemoryStorage(), takesEffect: trigger == "a failed save that takes effect"}
+				session := cluster.startApp(storage, proofjoin.Options{})
+				pending, err := session.Submit(t.Context(), cluster.admin, putProfile("ada", "Ada"))
+				requireSuccess(t, err)
+				if trigger != "no Wait" {
+					storage.isFailing.Store(true)
+					_, err = pending.Wait(t.Context())
+					requireClass(t, err, proofjoin.ErrUnknownOutcome)
+					storage.isFailing.Store(false)
+				}
+				time.Sleep(time.Second)
+				requireName(t, session, "Ada")
+				if ids := cluster.startApp(storage.clone(), proofjoin.Options{}).ListUnresolved(); !slices.Equal(ids, []proofjoin.WriteID{pending.ID()}) {
+					t.Errorf("the unresolved writes are %v, expected %v", ids, pending.ID())
+				}
+				_, err = pending.Wait(t.Context())
+				if ids := cluster.startApp(storage, proofjoin.Options{}).ListUnresolved(); err != nil || len(ids) > 0 {
+					t.Errorf("the unresolved writes are %v after error %v, expected neither", ids, err)
+				}
+			})
+		})
+	}
+}
+
+// failingStorage fails each Save while isFailing, after it has stored the data if takesEffect.
+type failingStorage struct {
+	*memoryStorage
+	isFailing   atomic.Bool
+	takesEffect bool
+}
+
+func (s *failingStorage) Save(name string, data []byte) error {
+	if !s.isFailing.Load() {
+		return s.memoryStorage.Save(name, data)
+	} else if s.takesEffect {
+		_ = s.memoryStorage.Save(name, data) // It has no failingPrefix.
+	}
+	return errDiskFull
+}
+
+func TestStorageKeepsItsSchemaBesideAnOlderOneOfTheSameClient(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		older, newer := newMemoryStorage(), newMemoryStorage()
+		requireName(t, cluster.startApp(older, proofjoin.Options{}), "")
+		cluster.apply(cluster.declareNotes("", cityField))
+		requireName(t, cluster.startApp(newer, proofjoin.Options{}), "")
+		openSessions := func(storages ...proofjoin.Storage) (sessions []*proofjoin.Session) {
+			client := cluster.openClient(proofjoin.Options{})
+			for _, storage := range storages {
+				session, err := client.OpenSession(storage)
+				requireSuccess(t, err)
+				sessions = append(sessions, session)
+			}
+			return sessions
+		}
+		putNote := proofjoin.Put("notes", proofjoin.Fields{"id": "a", "city": "Oslo"})
+		cluster.disconnect()
+		for _, sessions := range [][]*proofjoin.Session{openSessions(older, newer), openSessions(newer)} {
+			for _, session := range sessions {
+				requireName(t, session.Cached(time.Hour), "")
+			}
+			enqueue(t, getOutbox(t, sessions[len(sessions)-1]), "note", putNote)
+		}
+
+		// A proof confirms the schema that the client has from newer, which then replaces that of older.
+		cluster.intercept(nil)
+		requireName(t, openSessions(newer, older)[1], "")
+		cluster.disconnect()
+		requireName(t, openSessions(older)[0].Cached(time.Hour), "")
+	})
 }
