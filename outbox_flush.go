@@ -182,7 +182,8 @@ func (f *outboxFlush) sendRequest(ctx context.Context, request []*submission) {
 		byteCount += len(sent.write.data)
 	}
 	c.sendBatch(ctx, request, byteCount > failover.LargeBytes)
-	f.windowBytes = int(min(float64(byteCount)*float64(c.options.Timeout/4)/float64(time.Since(start)), outboxWindowBytes))
+	// A replica allows a request as long as DefaultTimeout to arrive, whatever the call's timeout.
+	f.windowBytes = int(min(float64(byteCount)*float64(min(c.options.Timeout, DefaultTimeout)/4)/float64(time.Since(start)), outboxWindowBytes))
 }
 
 // recordResults records the writes of request that were applied, and then what the first other one proves.

@@ -250,3 +250,23 @@ func TestHeadWithUndeliveredOutcomesIsValidForRelease39b53940(t *testing.T) {
 		}
 	}
 }
+
+func TestOutboxWithALongTimeoutSendsRequestsThatArriveInTime(t *testing.T) {
+	const bytesPerSecond, arrivalTimeout = 8000, 10 * time.Second
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		outbox := getOutbox(t, cluster.startApp(newMemoryStorage(), proofjoin.Options{Timeout: time.Minute}))
+		var expected []string
+		for index := range 9 {
+			enqueue(t, outbox, "post", social.PutPost(social.Draft{ID: fmt.Sprint(index), Owner: "ada", Topic: "go", Text: strings.Repeat("x", 16_000)}))
+			expected = append(expected, "post  0")
+		}
+		cluster.interceptWrites(func(request exchange) ([]byte, error) {
+			uploadTime := time.Duration(len(request.body)) * time.Second / bytesPerSecond
+			if err := sleep(request.ctx, min(uploadTime, arrivalTimeout)); err != nil || uploadTime > arrivalTimeout {
+				return nil, errors.New("the body did not arrive")
+			}
+			return cluster.serve(request)
+		})
+		requireOutcomes(t, outbox, cluster.admin, expected...)
+	})
+}
