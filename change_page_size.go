@@ -15,10 +15,15 @@ const plainPageSize = 1024
 //
 // A page may be slow because of the round trip alone. So the size stays at or above plainPageSize until a page has failed. The
 // page of size 1 that follows measures the round trip, and the transfers after it keep well within the freshness bound.
+//
+// A limit counts only the changes of the query's collections, so a page of size 1 can have 4,096 keys of others. Once that has
+// failed too, the size of a small page counts the changes of all collections.
 type changePageSizer struct {
 	// size is a number of documents, and a power of 2.
 	size      int
 	hasFailed bool
+	// countsAllChanges means that a page of size 1 has failed for a query with collections.
+	countsAllChanges bool
 	// latency is the part of a page's duration that no smaller page would save. It is 0 unless hasFailed.
 	latency time.Duration
 }
@@ -31,6 +36,14 @@ func (p *changePageSizer) getLimit(queryLimit int) int {
 		return queryLimit
 	}
 	return min(cmp.Or(queryLimit, p.size), p.size)
+}
+
+// getKeyLimit returns how many changes of all collections the next page may cover, or 0 for no limit.
+func (p *changePageSizer) getKeyLimit() int {
+	if !p.countsAllChanges || p.size >= plainPageSize {
+		return 0
+	}
+	return p.size
 }
 
 // addPage takes the window that the replicas have accepted.
@@ -54,10 +67,11 @@ func (p *changePageSizer) addPage(window int, hasMore bool, duration, timeout, m
 }
 
 // addFailure reports whether to request the page again, because its size may be the cause.
-func (p *changePageSizer) addFailure(duration, timeout time.Duration) bool {
-	if p.size == 1 || duration <= timeout/4 {
+func (p *changePageSizer) addFailure(duration, timeout time.Duration, hasCollections bool) bool {
+	if isSmallest := p.size == 1 && (p.countsAllChanges || !hasCollections); isSmallest || duration <= timeout/4 {
 		return false
 	}
+	p.countsAllChanges = p.countsAllChanges || p.size == 1
 	p.size, p.hasFailed = 1, true
 	return true
 }

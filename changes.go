@@ -133,11 +133,11 @@ func (e *PrunedError) Unwrap() error { return ErrNotRetained }
 // ReadChanges returns the verified page of query that starts at query.After, under a root that is within
 // the session's freshness bound and not below its height.
 func (s *Session) ReadChanges(ctx context.Context, query ChangeQuery) (*ChangePage, error) {
-	return s.readChanges(ctx, query, new(0))
+	return s.readChanges(ctx, query, new(0), 0)
 }
 
-// readChanges takes the changes.Request.Window, which it clears if the replicas refuse that.
-func (s *Session) readChanges(ctx context.Context, query ChangeQuery, window *int) (*ChangePage, error) {
+// readChanges takes the changes.Request.Window, which it clears if the replicas refuse that, and the keyLimit of readWithinKeyLimit.
+func (s *Session) readChanges(ctx context.Context, query ChangeQuery, window *int, keyLimit int) (*ChangePage, error) {
 	c := s.client
 	after, isResumed, err := c.parsePosition(query.After)
 	if err != nil {
@@ -148,7 +148,7 @@ func (s *Session) readChanges(ctx context.Context, query ChangeQuery, window *in
 			ErrInvalidRequest, len(query.Collections), query.Limit, api.MaxCollectionCount, api.MaxChangeLimit)
 	}
 	request := changes.Request{After: after, Collections: query.Collections, OmitsDocuments: query.OmitDocuments, Limit: query.Limit, Window: *window}
-	result, err := s.readChangeProof(ctx, &request)
+	result, err := s.readWithinKeyLimit(ctx, &request, keyLimit)
 	if *window = request.Window; err != nil {
 		return nil, err
 	}
@@ -169,6 +169,26 @@ func (s *Session) readChanges(ctx context.Context, query ChangeQuery, window *in
 		}
 	}
 	return c.newChangePage(result)
+}
+
+// readWithinKeyLimit returns a page of request that covers at most keyLimit changes of all collections, unless that is 0. A request
+// has no such limit, so it first reads their keys. Those prove an empty page, or the Limit at which the page ends among them.
+func (s *Session) readWithinKeyLimit(ctx context.Context, request *changes.Request, keyLimit int) (*Result, error) {
+	if keyLimit == 0 {
+		return s.readChangeProof(ctx, request)
+	}
+	keys, err := s.readChangeProof(ctx, &changes.Request{After: request.After, OmitsDocuments: true, Limit: keyLimit})
+	if err != nil {
+		return nil, err
+	}
+	keys.changes.Changes = slices.DeleteFunc(keys.changes.Changes, func(change changes.Change) bool { return !request.Selects(&change) })
+	selectedCount := len(keys.changes.Changes)
+	if selectedCount == 0 {
+		return keys, nil
+	}
+	keys.Release()
+	request.Limit = min(cmp.Or(request.Limit, selectedCount), selectedCount)
+	return s.readChangeProof(ctx, request)
 }
 
 // readChangeProof drops the window, and then lowers the limit, while the replicas refuse the page. The entries that its lookups load from disk
@@ -223,7 +243,8 @@ func (c *Client) newChangePage(result *Result) (*ChangePage, error) {
 
 // FollowChanges yields the consecutive pages of query, and waits for each new change without polling. While
 // nothing changes, it yields an empty page after each Options.MaxWait, whose Position is worth saving too.
-// It ends with the first error, which is that of ctx if that ends. A page that times out is first requested again with one change.
+// It ends with the first error, which is that of ctx if that ends. A page that times out is first requested again with one change,
+// and with a list of collections then with one change of any collection.
 func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq2[*ChangePage, error] {
 	query.Collections = slices.Clone(query.Collections)
 	return func(yield func(*ChangePage, error) bool) {
@@ -231,9 +252,9 @@ func (s *Session) FollowChanges(ctx context.Context, query ChangeQuery) iter.Seq
 		for sizer := (changePageSizer{size: 2 * plainPageSize}); ; {
 			start, window := time.Now(), sizer.getWindow()
 			next.Limit = sizer.getLimit(query.Limit)
-			page, err := s.readChanges(ctx, next, &window)
+			page, err := s.readChanges(ctx, next, &window, sizer.getKeyLimit())
 			duration, timeout := time.Since(start), s.client.options.Timeout
-			if err != nil && sizer.addFailure(duration, timeout) {
+			if err != nil && sizer.addFailure(duration, timeout, len(query.Collections) > 0) {
 				continue
 			}
 			if err != nil {

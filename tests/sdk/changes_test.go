@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/schema"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
+	"github.com/proofjoin/proofjoin/social"
 )
 
 func TestFollowerKeepsMostOfASlowLinksRate(t *testing.T) {
@@ -94,4 +96,46 @@ func TestFollowerAdvancesIfOnlyPagesWithoutAWindowArrive(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFollowerAdvancesPastMoreKeysOfOtherCollectionsThanTheLinkCarries(t *testing.T) {
+	const bytesPerSecond, roundCount, likesPerRound = 16_000, 3, 2700
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		var expected []string
+		for round := range roundCount {
+			var likes []proofjoin.Operation
+			for index := range likesPerRound {
+				if likes = append(likes, social.Like("ada", fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, round, index))))); len(likes) == 900 {
+					cluster.apply(likes...)
+					likes = nil
+				}
+			}
+			names := []string{fmt.Sprint("a", round), fmt.Sprint("b", round)}
+			cluster.apply(putProfile(names[0], names[0]), putProfile(names[1], names[1]))
+			expected = append(expected, names...)
+		}
+		cluster.interceptPath(api.ChangesPath, func(request exchange) ([]byte, error) {
+			decoded, block := decode[api.ChangesRequest](t, request.body), cluster.getBlock(0)
+			body, err := prove(block, decoded.Root.KnownHeight, new(api.Fingerprints), func(prover trie.Reader) (err error) {
+				if err = prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, trie.AllParts); err == nil {
+					_, err = changes.Read(prover, block.schema, block.header.Height, &decoded.Request)
+				}
+				return err
+			})
+			return body, cmp.Or(err, sleep(request.ctx, time.Duration(len(body))*time.Second/bytesPerSecond))
+		})
+		var actual []string
+		for page, err := range cluster.openSession(proofjoin.Options{}).FollowChanges(t.Context(), proofjoin.ChangeQuery{Collections: []string{"profiles"}}) {
+			requireSuccess(t, err)
+			for _, change := range page.Changes {
+				actual = append(actual, fmt.Sprint(change.Document["name"]))
+			}
+			if !page.HasMore {
+				break
+			}
+		}
+		if !slices.Equal(actual, expected) {
+			t.Errorf("the changes have the names %q, expected %q", actual, expected)
+		}
+	})
 }

@@ -35,6 +35,11 @@ type Request struct {
 	Window int
 }
 
+// Selects reports whether a page of r returns change.
+func (r *Request) Selects(change *Change) bool {
+	return len(r.Collections) == 0 || change.Kind == SchemaChange || slices.Contains(r.Collections, change.Collection.Name)
+}
+
 // Change is a record of a page. Its Key and Body alias the reader's memory.
 type Change struct {
 	Record
@@ -125,7 +130,7 @@ func (r *pageReader) addLeaf(leaf trie.Entry) error {
 }
 
 func (r *pageReader) addChange(change Change) error {
-	if names := r.request.Collections; len(names) > 0 && change.Kind != SchemaChange && !slices.Contains(names, change.Collection.Name) {
+	if !r.request.Selects(&change) {
 		return nil
 	}
 	if r.Changes = append(r.Changes, change); change.Kind != Put || r.request.OmitsDocuments {

@@ -1268,6 +1268,26 @@ test("a follower whose enlarged page times out requests the smallest one", async
   assert.ok(performance.now() - startTime > 2900, "the first request had no window, expected one");
 });
 
+test("a follower advances past more keys of other collections than its link carries", async () => {
+  const createLikes = (round: number) =>
+    Array.from({ length: 900 }, (_, index) => likePost("sparse", createHash("sha256").update(`${round} ${index}`).digest("hex")));
+  const { height } = await adminSession.write(admin, createLikes(0));
+  await adminSession.write(admin, createLikes(1));
+  await adminSession.write(admin, [putProfile("sparse", "Sparse", ""), putProfile("sparser", "Sparser", "")]);
+  const dropLargePages: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    const isLarge = url.includes("/v1/changes?") && (await response.clone().arrayBuffer()).byteLength > 80_000;
+    return isLarge ? new Promise(() => {}) : response;
+  };
+  const session = openClient({ fetch: dropLargePages, timeoutMs: 3000 }).createSession();
+  const names = [];
+  for await (const { changes, hasMore } of session.followChanges({ after: height - 1, collections: ["profiles"] })) {
+    names.push(...changes.map(({ document }) => document?.name));
+    if (!hasMore) break;
+  }
+  assert.deepEqual(names, ["Sparse", "Sparser"]);
+});
+
 test("the change stream has each change in order, and a watch reads only after a change", async () => {
   const writer = await createUser("streamer");
   const session = openClient().createSession();

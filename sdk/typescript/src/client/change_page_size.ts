@@ -8,9 +8,14 @@ const MAX_WINDOW = 8;
  *
  * A page may be slow because of the round trip alone. So the size stays at or above `PLAIN_PAGE_SIZE` until a page has failed. The
  * page of size 1 that follows measures the round trip, and the transfers after it keep well within the freshness bound.
+ *
+ * A limit counts only the changes of the query's collections, so a page of size 1 can have 4,096 keys of others. Once that has
+ * failed too, the size of a small page counts the changes of all collections.
  */
 export class ChangePageSizer {
   private hasFailed = false;
+  /** Whether a page of size 1 has failed for a query with collections. */
+  private countsAllChanges = false;
   /** The part of a page's duration that no smaller page would save. It is 0 unless `hasFailed`. */
   private latencyMs = 0;
 
@@ -19,6 +24,11 @@ export class ChangePageSizer {
 
   get window(): number {
     return Math.floor(this.size / (2 * PLAIN_PAGE_SIZE));
+  }
+
+  /** How many changes of all collections the next page may cover, or 0 for no limit. */
+  get keyLimit(): number {
+    return this.countsAllChanges && this.size < PLAIN_PAGE_SIZE ? this.size : 0;
   }
 
   /** Returns the limit of the next page of a query that has `queryLimit`, where 0 is none. */
@@ -40,8 +50,10 @@ export class ChangePageSizer {
   }
 
   /** Returns whether to request a failed page again, because its size may be the cause. */
-  addFailure(durationMs: number, timeoutMs: number): boolean {
-    if (this.size === 1 || durationMs <= timeoutMs / 4) return false;
+  addFailure(durationMs: number, timeoutMs: number, hasCollections: boolean): boolean {
+    const isSmallest = this.size === 1 && (this.countsAllChanges || !hasCollections);
+    if (isSmallest || durationMs <= timeoutMs / 4) return false;
+    this.countsAllChanges ||= this.size === 1;
     [this.size, this.hasFailed] = [1, true];
     return true;
   }

@@ -232,6 +232,20 @@ export class Session implements Querier {
     );
   }
 
+  /**
+   * A request cannot limit the changes of all collections, so this first reads the keys of `sizer.keyLimit` of them. Those prove an
+   * empty page, or the limit at which the page ends among them.
+   */
+  private async readWithinKeyLimit(query: ChangeQuery, options: CallOptions, sizer: ChangePageSizer): Promise<ChangePage> {
+    if (sizer.keyLimit === 0) return this.readWindowOfChanges(query, options, sizer);
+    const keys = await this.readWindowOfChanges({ after: query.after, omitDocuments: true, limit: sizer.keyLimit }, options, sizer);
+    const selectedCount = keys.changes.filter(
+      ({ kind, collection }) => kind === "schema" || query.collections?.includes(collection),
+    ).length;
+    if (selectedCount === 0) return { ...keys, changes: [] };
+    return this.readWindowOfChanges({ ...query, limit: Math.min(query.limit || selectedCount, selectedCount) }, options, sizer);
+  }
+
   private async *generatePages(query: ChangeQuery, options: CallOptions): AsyncGenerator<ChangePage, void> {
     const waiter = new ChangeWaiter(this.services.connection, undefined, query.collections);
     const sizer = new ChangePageSizer(2 * PLAIN_PAGE_SIZE);
@@ -240,9 +254,9 @@ export class Session implements Querier {
       const startTime = performance.now();
       let page: ChangePage | undefined;
       try {
-        page = await ignoreAbort(this.readWindowOfChanges({ ...query, after }, options, sizer), options);
+        page = await ignoreAbort(this.readWithinKeyLimit({ ...query, after }, options, sizer), options);
       } catch (error) {
-        if (sizer.addFailure(performance.now() - startTime, timeoutMs)) continue;
+        if (sizer.addFailure(performance.now() - startTime, timeoutMs, Boolean(query.collections?.length))) continue;
         throw error;
       }
       if (!page) return;
