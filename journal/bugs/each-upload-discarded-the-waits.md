@@ -11,3 +11,13 @@
 **Cost.** A superseded wait keeps its slot until it ends, at most 3 s at an honest replica. With one or two endpoints, which may be load balancers, the uploads still repeat.
 
 **Test.** `TestNoMinorityOfEndpointsFailsACall`, whose seed 2020 fails without the fix, and the vectors `false-acknowledgment` and `lost-upload`.
+
+## The repetition at one or two endpoints
+
+It is what reaches an honest replica behind a balancer, so it stays. Two prototypes ran in simulated time, with timeouts of 2, 5 and 10 s, at one endpoint whose first routes answer at random.
+
+| Rule | Uploads in 10 s without a receipt | Failed writes of 1,000, with 1, 2 and 3 faulty routes |
+|---|--:|---|
+| **Present** | 8 to 12 | 45, 90, 176 |
+| Repeat only after the hedge delay, not after 400 ms | 4 to 6 | 45, 101, 190 |
+| Repeat only after a proof that the write is pending, or a refusal | 1 to 4 | 95, 210, 363 |

@@ -16,3 +16,7 @@
 `TestKnownIssueFalseGenesisListHidesNewEndpoints` has a single, lying endpoint.
 
 **Tests.** `TestClientLearnsNewEndpointsAfterAFalseGenesisList`, and "a replica that answers every refresh…" in client.test.ts.
+
+**Tried, and not kept.** Asking eight more endpoints at each refresh, until all have answered, removes the case in which only the first eight lie. With 29 liars of 60, that case has a probability of 0.17% by calculation,
+and eight faulty endpoints can fail any call too. In TypeScript's mock, a client of 20 load balancers then sent 25 requests in six refreshes, in place of 13, which breaks the tested limit of eight further requests.
+It changes nothing if every live endpoint lies.
