@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/proofjoin/proofjoin"
-	"github.com/proofjoin/proofjoin/internal/client/storage"
 	"github.com/proofjoin/proofjoin/internal/verify/strictjson"
 )
 
@@ -90,11 +89,11 @@ func (s *Session) open(clusterJSON, optionsJSON string, transport Transport) (er
 		s.session = s.client.NewSession()
 		return nil
 	}
-	s.session, err = s.client.OpenSession(storageAdapter{s.storage})
+	s.session, err = s.client.OpenSession(adaptStorage(s.storage))
 	return err
 }
 
-// Close cancels all calls, and closes the storage after its change in progress. A write that has been sent ends with an unknown outcome.
+// Close cancels all calls, and closes the storage. A write that has been sent ends with an unknown outcome.
 func (s *Session) Close() {
 	s.mutex.Lock()
 	wasClosed := s.isClosed
@@ -110,11 +109,7 @@ func (s *Session) Close() {
 		s.client.Close()
 	}
 	if s.storage != nil {
-		// The save of a page can outlast its query.
-		_ = storage.GetLocks(storageAdapter{s.storage}).RunLocked(func() error {
-			s.storage.Close()
-			return nil
-		})
+		s.storage.Close()
 	}
 }
 

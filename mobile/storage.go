@@ -19,12 +19,20 @@ type Storage interface {
 	Close()
 }
 
+// adaptStorage unwraps a directory, whose Close then waits for the session's change in progress.
+func adaptStorage(storage Storage) proofjoin.Storage {
+	if directory, isDirectory := storage.(directoryStorage); isDirectory {
+		return directory.DirectoryStorage
+	}
+	return storageAdapter{storage}
+}
+
 // storageAdapter maps an empty value of the app's storage to nil, because Swift cannot return nil without an error.
 type storageAdapter struct{ Storage }
 
 func (a storageAdapter) Load(name string) ([]byte, error) {
 	data, err := a.Storage.Load(name)
-	if _, isDirectory := a.Storage.(directoryStorage); len(data) == 0 && !isDirectory {
+	if len(data) == 0 {
 		data = nil
 	}
 	return data, err

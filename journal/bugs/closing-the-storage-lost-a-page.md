@@ -6,8 +6,9 @@
 
 **Cause.** [The save of an overtaken read's second answer](stored-session-delivered-an-overtaken-answer.md) outlasts its query. Every later use of the storage follows it, but `Close` did not.
 
-**Fix.** `DirectoryStorage.Close` and the mobile session's `Close` take the same lock as those uses.
+**Fix.** The `Close` of a directory storage takes the same lock as those uses, also in the mobile binding.
+Taking it for an app's own storage too deadlocked `TestCloseHidesNoOutcome`, whose storage closes the session inside `Save`.
 
-**Cost.** They wait for up to two syncs. A Go app's own storage has no `Close` that the SDK sees, so it can still lose that save, as a kill does.
+**Cost.** It waits for up to two syncs. An app's own storage can still lose that save, as a kill does.
 
-**Tests.** `TestCloseWaitsForAChangeInProgress` and `TestCloseWaitsForTheSaveOfAPage`.
+**Test.** `TestCloseWaitsForAChangeInProgress`.

@@ -115,13 +115,7 @@ func TestFollowerAdvancesPastMoreKeysOfOtherCollectionsThanTheLinkCarries(t *tes
 			expected = append(expected, names...)
 		}
 		cluster.interceptPath(api.ChangesPath, func(request exchange) ([]byte, error) {
-			decoded, block := decode[api.ChangesRequest](t, request.body), cluster.getBlock(0)
-			body, err := prove(block, decoded.Root.KnownHeight, new(api.Fingerprints), func(prover trie.Reader) (err error) {
-				if err = prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, trie.AllParts); err == nil {
-					_, err = changes.Read(prover, block.schema, block.header.Height, &decoded.Request)
-				}
-				return err
-			})
+			body, _, err := cluster.proveChanges(request)
 			return body, cmp.Or(err, sleep(request.ctx, time.Duration(len(body))*time.Second/bytesPerSecond))
 		})
 		var actual []string
@@ -138,4 +132,39 @@ func TestFollowerAdvancesPastMoreKeysOfOtherCollectionsThanTheLinkCarries(t *tes
 			t.Errorf("the changes have the names %q, expected %q", actual, expected)
 		}
 	})
+}
+
+// One change takes over half of the freshness bound, which the follower counts as the round trip.
+func TestKnownIssueFollowerTimesOutAfterEachLargeDocument(t *testing.T) {
+	const changeCount, timePerChange = 6, 3 * time.Second
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		for index := range changeCount {
+			cluster.apply(putProfile(fmt.Sprint(index), ""))
+		}
+		cluster.interceptPath(api.ChangesPath, func(request exchange) ([]byte, error) {
+			body, page, err := cluster.proveChanges(request)
+			return body, cmp.Or(err, sleep(request.ctx, time.Duration(len(page.Changes))*timePerChange))
+		})
+		start := time.Now()
+		for page, err := range cluster.openSession(proofjoin.Options{}).FollowChanges(t.Context(), proofjoin.ChangeQuery{}) {
+			if requireSuccess(t, err); !page.HasMore {
+				break
+			}
+		}
+		if duration := time.Since(start); duration < (changeCount-1)*proofjoin.DefaultTimeout {
+			t.Errorf("%d changes took %v; if the known issue is fixed, remove it and this test", changeCount, duration)
+		}
+	})
+}
+
+// proveChanges returns the honest response to request, and the page that it proves.
+func (c *fakeCluster) proveChanges(request exchange) (body []byte, page changes.Page, err error) {
+	decoded, block := decode[api.ChangesRequest](c.t, request.body), c.getBlock(0)
+	body, err = prove(block, decoded.Root.KnownHeight, new(api.Fingerprints), func(prover trie.Reader) (err error) {
+		if err = prover.Include(schema.Tree, [][]byte{[]byte(schema.TreeKey)}, trie.AllParts); err == nil {
+			page, err = changes.Read(prover, block.schema, block.header.Height, &decoded.Request)
+		}
+		return err
+	})
+	return body, page, err
 }
