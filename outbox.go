@@ -23,7 +23,8 @@ var (
 const (
 	// OutboxCanceled is that of an entry that Outbox.Cancel has prevented.
 	OutboxCanceled = "canceled"
-	// OutboxDamaged is that of an entry whose record is damaged or missing. Its label is empty.
+	// OutboxDamaged is that of an entry whose record is damaged or missing, and which no earlier attempt has finished.
+	// The label of any damaged entry is empty.
 	OutboxDamaged = "damaged"
 )
 

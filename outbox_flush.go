@@ -109,6 +109,9 @@ func (f *outboxFlush) runAttempt(ctx context.Context) error {
 	}
 	request, positions, err := f.signWindow(attemptContext, window)
 	if err == nil {
+		err = f.recordDigests(positions[:len(request)])
+	}
+	if err == nil {
 		f.sendRequest(attemptContext, request)
 		err = f.recordResults(ctx, request, positions, !isSkipped(window[0]))
 	}
@@ -159,7 +162,7 @@ func (f *outboxFlush) signWindow(ctx context.Context, window []*storage.OutboxEn
 	var writes [][]write.Operation
 	previous := f.head.Position
 	for _, entry := range window {
-		position, operations := storage.NewOutboxPosition(previous, entry), make([]write.Operation, 1)
+		position, operations := f.head.GetPosition(previous, entry), make([]write.Operation, 1)
 		if entry.Rejection != "" {
 			position.Reason, position.OperationIndex = entry.Rejection, entry.RejectedIndex
 		} else if entry.IsCanceled {
@@ -173,6 +176,20 @@ func (f *outboxFlush) signWindow(ctx context.Context, window []*storage.OutboxEn
 	// A signer may ask the user for each write, and the first must not expire meanwhile.
 	request, err = f.session.signPrefix(ctx, f.key, c.options.WriteLifetime/10, writes)
 	return request, positions, err
+}
+
+// recordDigests extends the head's SentDigests to those of positions. A longer request from before a kill may still apply.
+func (f *outboxFlush) recordDigests(positions []storage.OutboxPosition) error {
+	if len(positions) <= len(f.head.SentDigests) {
+		return nil
+	}
+	digests := make([][]byte, len(positions))
+	for index := range positions {
+		digests[index] = positions[index].Digest[:]
+	}
+	return f.session.storage.RunLocked(func() error {
+		return f.records.UpdateHead(func(head *storage.OutboxHead) { head.SentDigests = digests })
+	})
 }
 
 // sendRequest finishes each submission of request. None is sent again after it has returned.
@@ -282,7 +299,7 @@ func (f *outboxFlush) followPosition(ctx context.Context, isAccountDeleted bool)
 	var positions []storage.OutboxPosition
 	previous := f.head.Position
 	head, err := f.visitEntries(func(entry *storage.OutboxEntry) bool {
-		expected = storage.NewOutboxPosition(previous, entry)
+		expected = f.head.GetPosition(previous, entry)
 		positions, previous = append(positions, expected), expected.Encode()
 		return entry.Sequence < reached.Sequence
 	})

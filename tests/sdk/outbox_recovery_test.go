@@ -270,3 +270,46 @@ func TestOutboxWithALongTimeoutSendsRequestsThatArriveInTime(t *testing.T) {
 		requireOutcomes(t, outbox, cluster.admin, expected...)
 	})
 }
+
+func TestEntryThatIsDamagedAfterItsAttemptCausesNoDivergence(t *testing.T) {
+	for _, testCase := range []struct {
+		name                    string
+		damagedSequence         int
+		isCanceled, isDelivered bool
+		expected                []string
+	}{
+		{"the first of a request", 2, false, true, []string{"  0", "c  0", "d  0"}},
+		{"the last of a request", 4, false, true, []string{"b  0", "c  0", "  0"}},
+		{"a skipped one", 2, true, true, []string{" canceled 0", "c  0", "d  0"}},
+		{"one of a lost request", 3, false, false, []string{"b  0", " damaged 0", "d  0"}},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, cluster *fakeCluster) {
+				backend := newMemoryStorage()
+				outbox := getOutbox(t, cluster.startApp(backend, proofjoin.Options{}))
+				for _, label := range []string{"a", "b", "c", "d"} {
+					enqueue(t, outbox, label, putProfile(label, label).IfAbsent())
+				}
+				if testCase.isCanceled {
+					requireSuccess(t, outbox.Cancel(uint64(testCase.damagedSequence)))
+				}
+				requireClass(t, outbox.Flush(t.Context(), cluster.admin, func(proofjoin.OutboxOutcome) error {
+					if cluster.disconnect(); testCase.isDelivered {
+						cluster.loseWriteResponses()
+					}
+					return nil
+				}), proofjoin.ErrUnavailable)
+				// This attempt has only one entry, and must not shorten the record of the last one.
+				cluster.disconnect()
+				requireClass(t, outbox.Flush(t.Context(), cluster.admin, nil), proofjoin.ErrUnavailable)
+				cluster.intercept(nil)
+				for name, data := range backend.values {
+					if strings.HasSuffix(name, fmt.Sprint("-", testCase.damagedSequence)) {
+						data[len(data)/2] ^= 1
+					}
+				}
+				requireOutcomes(t, outbox, cluster.admin, testCase.expected...)
+			})
+		})
+	}
+}

@@ -29,6 +29,9 @@ type OutboxHead struct {
 	Position []byte `json:"position"`
 	// Finished has the proven outcomes that still await their delivery, of the entries from First on.
 	Finished []OutboxProgress `json:"outcomes,omitempty"`
+	// SentDigests has the OutboxPosition.Digest of each entry from First on that an attempt may have sent. It is saved before that
+	// attempt, so that the cluster's position still follows from the head if such an entry is damaged.
+	SentDigests [][]byte `json:"sent_digests,omitempty"`
 }
 
 // OutboxProgress is the outcome of one entry. Reason is empty if it was applied.
@@ -43,8 +46,18 @@ type OutboxProgress struct {
 // present position proves that.
 func (h *OutboxHead) RenewPosition() {
 	if len(h.Finished) == 0 {
-		h.PositionName, h.Position = "outbox-"+rand.Text(), nil
+		h.PositionName, h.Position, h.SentDigests = "outbox-"+rand.Text(), nil, nil
 	}
+}
+
+// GetPosition returns the position after the pending entry has applied on the encoded position previous, which Position and the
+// pending entries before it lead to.
+func (h *OutboxHead) GetPosition(previous []byte, entry *OutboxEntry) OutboxPosition {
+	position := OutboxPosition{Sequence: entry.Sequence, Digest: sha256.Sum256(append(codec.AppendPrefixed(nil, previous), entry.Write...))}
+	if index := entry.Sequence - h.First; index < uint64(len(h.SentDigests)) {
+		copy(position.Digest[:], h.SentDigests[index])
+	}
+	return position
 }
 
 // OutboxEntry is the record of one pending write.
@@ -98,11 +111,6 @@ type OutboxPosition struct {
 	// Reason is empty if the entry was applied.
 	Reason         string
 	OperationIndex int
-}
-
-// NewOutboxPosition returns the position after entry has applied on the encoded position previous.
-func NewOutboxPosition(previous []byte, entry *OutboxEntry) OutboxPosition {
-	return OutboxPosition{Sequence: entry.Sequence, Digest: sha256.Sum256(append(codec.AppendPrefixed(nil, previous), entry.Write...))}
 }
 
 // Encode returns the value that the cluster stores.
@@ -224,6 +232,11 @@ func (o Outbox) RemoveFirst(sequence uint64) error {
 		return err
 	} else if head.First != sequence || len(head.Finished) == 0 {
 		return fmt.Errorf("%w: the first entry of %q changed from %d to %d while it was sent, expected no other handle of the storage", ErrInvalid, o.name, sequence, head.First)
+	}
+	if len(head.SentDigests) > 0 && head.Finished[0].Reason == "" {
+		head.SentDigests = head.SentDigests[1:]
+	} else {
+		head.SentDigests = nil // The later digests presume that this entry applies.
 	}
 	head.First, head.Position, head.Finished = sequence+1, head.Finished[0].Position, head.Finished[1:]
 	if err := o.SaveHead(head); err != nil {
