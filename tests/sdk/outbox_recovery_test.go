@@ -313,3 +313,15 @@ func TestEntryThatIsDamagedAfterItsAttemptCausesNoDivergence(t *testing.T) {
 		})
 	}
 }
+
+func TestOutboxDrainsAfterTheHedgesOfASmallWriteHaveFilledTheUplink(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		outbox := getOutbox(t, cluster.startApp(newMemoryStorage(), proofjoin.Options{}))
+		for index := range 3 {
+			enqueue(t, outbox, "post", social.PutPost(social.Draft{ID: fmt.Sprint(index), Owner: "ada", Topic: "go", Text: strings.Repeat("x", 15_000)}))
+		}
+		cluster.limitUplink(4000)
+		requireClass(t, outbox.Flush(t.Context(), cluster.admin, nil), proofjoin.ErrUnavailable)
+		requireOutcomes(t, outbox, cluster.admin, "post  0", "post  0", "post  0")
+	})
+}
