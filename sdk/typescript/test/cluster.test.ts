@@ -999,6 +999,23 @@ test("an answer that a write of the session overtakes is not delivered", async (
   await assert.rejects(session.query(selectProfile("overtaken")), { code: "stale_root", message: /a concurrent call raised the session/ });
 });
 
+test("an aborted write stays unresolved until a call has returned its outcome", async () => {
+  const controller = new AbortController();
+  const abortAtResponse: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (url.includes("/v1/write")) controller.abort();
+    return response;
+  };
+  const session = openClient({ fetch: abortAtResponse }).createSession();
+  const error = await session.write(admin, [putProfile("unreturned", "", "")], controller).catch((thrown: unknown) => thrown);
+  assert.ok(error instanceof UnknownOutcomeError);
+  const { height } = await openClient().createSession().resolve(error.writeId);
+  while (session.height < height) await sleep(10);
+  assert.deepEqual(openClient().restoreSession(session.save()).listUnresolved(), [error.writeId]);
+  await session.resolve(error.writeId);
+  assert.deepEqual(session.listUnresolved(), []);
+});
+
 test("an unknown outcome resolves to the receipt or to the expiry, also after a restore", async () => {
   const key = await createUser("eve");
   for (const isDelivered of [true, false]) {

@@ -24,7 +24,7 @@ import type { Connection } from "./connection.js";
 import { type CallOptions, checkPositive } from "./options.js";
 import type { FreshScope, HeightScope, ProvenAnswer, QueryResult } from "./reader.js";
 import { encodeSession, type SessionState } from "./saved_session.js";
-import { createReceipt, type Receipt, type Services, SessionWriter } from "./writer.js";
+import { type Receipt, type Services, SessionWriter } from "./writer.js";
 
 export interface SchemaWaitOptions extends CallOptions {
   /** The revision that the schema was edited from. The wait then reports only the checks of later changes, and of the last one. */
@@ -108,8 +108,10 @@ export class Session implements Querier {
     const { connection } = this.services;
     const options = { signal };
     const sinceHeight = since === undefined ? -1 : parseRevisionHeight(since, connection.trust.manifest.cluster_id);
-    for (const writeId of this.writer.listUnresolvedSchemaWrites())
+    for (const writeId of this.writer.listUnresolvedSchemaWrites()) {
       await connection.runWithDeadline(options, (deadline) => this.writer.waitForResult(writeId, deadline), false);
+      this.state.unresolved.delete(writeId);
+    }
     let minReportedHeight = sinceHeight + 1;
     // Every wait ends when the schema's leaf changes, which holds the tasks.
     const waiter = new ChangeWaiter(connection, undefined);
@@ -141,7 +143,8 @@ export class Session implements Querier {
   write(key: Key | SignerKey, operations: readonly Operation[], options: CallOptions = {}): Promise<Receipt> {
     return this.services.connection.runWithDeadline(options, async (deadline) => {
       const signed = await this.writer.sign(key, operations, this.createScope(), deadline);
-      return (await deadline.race(this.writer.send(signed))) ?? rejectUnanswered(signed.writeId);
+      const result = await deadline.race(this.writer.send(signed));
+      return this.writer.deliverResult(signed.writeId, result ?? rejectUnanswered(signed.writeId));
     });
   }
 
@@ -165,7 +168,7 @@ export class Session implements Querier {
     const result = await waiting.catch((error: unknown) => {
       throw new UnknownOutcomeError(writeId, error);
     });
-    return createReceipt(writeId, result);
+    return this.writer.deliverResult(writeId, result);
   }
 
   /**
@@ -198,7 +201,7 @@ export class Session implements Querier {
     }
   }
 
-  /** Returns the ids of the writes that have no known outcome, for `resolve` after a restore. */
+  /** Returns the ids of the writes whose outcome no call has returned, for `resolve` after a restore or an abort. */
   listUnresolved(): string[] {
     return [...this.state.unresolved.keys()];
   }
@@ -311,10 +314,10 @@ export class PreparedWrite {
 
   /** Returns what `Session.write` does. If `options.signal` has aborted, it sends nothing, and the write stays unresolved. */
   async send(options: CallOptions = {}): Promise<Receipt> {
-    const receipt = await this.connection.runWithDeadline(options, async (deadline) =>
+    const result = await this.connection.runWithDeadline(options, async (deadline) =>
       deadline.isExpired ? undefined : deadline.race(this.writer.send(this.signed)),
     );
-    return receipt ?? rejectUnanswered(this.writeId);
+    return this.writer.deliverResult(this.writeId, result ?? rejectUnanswered(this.writeId));
   }
 }
 

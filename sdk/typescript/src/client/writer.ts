@@ -58,13 +58,18 @@ export class SessionWriter {
   }
 
   /** Sends `write`, and records its result even if no caller waits for it any more. */
-  async send(write: SignedWrite): Promise<Receipt> {
+  async send(write: SignedWrite): Promise<WriteResult> {
     this.unsentSchemaWrites.delete(write.writeId);
     const result = await this.services.batcher.send(write).catch((error: unknown) => {
       throw new UnknownOutcomeError(write.writeId, error);
     });
-    this.recordResult(write.writeId, result);
-    return createReceipt(write.writeId, result);
+    return this.recordResult(write.writeId, result);
+  }
+
+  /** Returns or throws the outcome for a caller that passes it to the app, and so resolves the write. */
+  deliverResult(writeId: string, result: WriteResult): Receipt {
+    this.state.unresolved.delete(writeId);
+    return createReceipt(writeId, result);
   }
 
   /** Polls until the write has a result or has expired. Throws the error of a poll. */
@@ -152,7 +157,9 @@ export class SessionWriter {
 
   private recordResult(writeId: string, result: WriteResult): WriteResult {
     this.state.height = Math.max(this.state.height, result.height);
-    this.state.unresolved.delete(writeId);
+    // A write with a result is no predecessor of later ones.
+    const record = this.state.unresolved.get(writeId);
+    if (record) this.state.unresolved.set(writeId, { ...record, targets: [] });
     if (result.status === "invalid_document" || result.status === "unknown_collection") this.services.reader.suspectSchema();
     return result;
   }
@@ -163,7 +170,7 @@ function createUnsignedError(): ProofjoinError {
 }
 
 /** Returns the receipt of an applied write, and throws for every other final result. */
-export function createReceipt(writeId: string, { status, height, timestamp, position, operationIndex }: WriteResult): Receipt {
+function createReceipt(writeId: string, { status, height, timestamp, position, operationIndex }: WriteResult): Receipt {
   if (status === "applied") return { writeId, height, time: formatTimestamp(timestamp), position };
   if (status === "pruned")
     throw new UnknownOutcomeError(writeId, new ProofjoinError("not_retained", "the write expired more than 2 minutes ago"));
