@@ -102,3 +102,23 @@ func TestVerificationOmitsASnapshotThatExpiresMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestPruningAcceptsAnIndexThatAnotherPruningDeletes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.putPosts(0, 1, 1)
+	f.addSnapshot(archive.SnapshotOptions{})
+	f.putPosts(0, 1, 1)
+	f.addSnapshot(archive.SnapshotOptions{IsFull: true, Retention: time.Microsecond})
+	pruneConcurrently := sync.OnceValues(func() (archive.PruneResult, error) { return f.archive.Prune(t.Context()) })
+	_, err := f.archive.WithObjects(observedStore{f.objects, func(name string) {
+		if strings.HasPrefix(name, "snapshots/0") {
+			_, _ = pruneConcurrently() // The test calls it again for the result.
+		}
+	}}).Prune(t.Context())
+	requireNoError(t, err)
+	if result, err := pruneConcurrently(); err != nil || result.DeletedCount != 1 {
+		t.Errorf("the other pruning returned %+v and the error %v, expected one deleted snapshot", result, err)
+	}
+	f.requireIntact()
+}

@@ -17,11 +17,25 @@ type PruneResult struct {
 
 // Prune deletes each snapshot that no state of the retention needs, and then the layers and the blocks that no other one needs. The retention
 // ends at the newest snapshot. It uses certified times, so no clock can make it delete more. It deletes nothing if it needs a damaged index.
-func (a *Archive) Prune(ctx context.Context) (result PruneResult, err error) {
+func (a *Archive) Prune(ctx context.Context) (PruneResult, error) {
 	spans, err := a.readSpans(ctx)
 	if err != nil {
+		return PruneResult{}, err
+	}
+	result, err := a.pruneSpans(ctx, spans)
+	if !errors.Is(err, ErrDamaged) {
 		return result, err
 	}
+	// An index that a concurrent Prune has deleted since the listing is no damage.
+	remaining, listErr := a.listSequences(ctx)
+	if listErr == nil && slices.ContainsFunc(spans, func(s *span) bool { return !slices.Contains(remaining, s.sequence) }) {
+		return a.Prune(ctx)
+	}
+	return result, err
+}
+
+// pruneSpans is Prune for a result of readSpans.
+func (a *Archive) pruneSpans(ctx context.Context, spans []*span) (result PruneResult, err error) {
 	newest := spans[len(spans)-1]
 	result.Retention = newest.retention
 	minTime := newest.first.getTime().Add(-newest.retention)
