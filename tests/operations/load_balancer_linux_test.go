@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -235,6 +236,36 @@ func TestHAProxyCountsARequestThatItsClientHasCanceled(t *testing.T) {
 				t.Errorf("the replica holds %d requests of one source, expected 1 to %d", count, maxRequestCount)
 			}
 		})
+	}
+}
+
+// A request in HTTP/2 needs a second connection within HAProxy.
+func TestHAProxyServesHTTP2AtItsConnectionLimit(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 8
+	replica := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(replica.Close)
+	endpoint := startHAProxyBefore(t, []string{replica.Listener.Addr().String()},
+		fmt.Sprint("MAX_CONNECTIONS=", maxConnections), fmt.Sprint("MAX_CLIENT_CONNECTIONS=", maxConnections/2))
+	connect := func() net.Conn {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(endpoint, "http://"))
+		requireNoError(t, err)
+		t.Cleanup(func() { connection.Close() })
+		return connection
+	}
+	// HAProxy accepts in order, and its timeout for a request has closed none of the silent connections after 8 s.
+	first := connect()
+	for range 2 * maxConnections {
+		connect()
+	}
+	client := newSourceClient(t, 2, true)
+	client.Timeout = 8 * time.Second
+	client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) { return first, nil }
+	response, err := client.Get(endpoint + api.NoncePath)
+	requireNoError(t, err)
+	requireNoError(t, response.Body.Close())
+	if response.StatusCode != http.StatusOK {
+		t.Errorf("the status is %d, expected 200", response.StatusCode)
 	}
 }
 
