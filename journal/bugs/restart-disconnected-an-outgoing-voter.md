@@ -10,4 +10,6 @@
 
 **Cost.** If only changes of non-voters follow a replacement, its outgoing voter and the non-voters removed since can connect until the state is open. After a checkpoint from before the replacement's end, that lasts until 20 s after the first certificate, as it does for the last change.
 
-**Test.** `TestVoterThatRestartsCompletesTwoReplacements`.
+`cluster up` had the same mistake, and did not start that voter. An independent test of the fix found that. It now uses the same count, so it can start a replaced voter that was dead and kept its key once more.
+
+**Tests.** `TestVoterThatRestartsCompletesTwoReplacements`, `TestClusterUpStartsTheOutgoingVotersOfTwoReplacements`.

@@ -63,13 +63,31 @@ func TestIncomingVoterThatStartsLateCompletesTwoReplacements(t *testing.T) {
 func TestVoterThatRestartsCompletesTwoReplacements(t *testing.T) {
 	t.Parallel()
 	checkRestoreOfTwoReplacements(t, func(f *fixture) {
-		f.waitForStatus(1, "has stored the certificate of the first epoch's end", func(api.Status) bool {
-			roster, err := membership.LoadRoster(f.getRosterPath(1))
-			return err == nil && len(roster.EpochCertificates) > 0
-		})
+		f.waitUntilFirstEpochEndIsStored(1)
 		f.Replicas[1].Kill()
 		requireNoError(t, f.Replicas[1].Start())
 		f.startReplicas(2, 3)
+	})
+}
+
+func TestClusterUpStartsTheOutgoingVotersOfTwoReplacements(t *testing.T) {
+	t.Parallel()
+	checkRestoreOfTwoReplacements(t, func(f *fixture) {
+		f.waitUntilFirstEpochEndIsStored(1)
+		f.Kill()
+		up := startClusterUp(t, f.Directory)
+		f.waitUntilKeyIsErased(0)
+		f.waitUntilKeyIsErased(1)
+		requireNoError(t, errors.Join(up.Process.Signal(os.Interrupt), up.Wait()))
+		f.startReplicas(2, 3)
+	})
+}
+
+func (f *fixture) waitUntilFirstEpochEndIsStored(index int) {
+	f.t.Helper()
+	f.waitForStatus(index, "has stored the certificate of the first epoch's end", func(api.Status) bool {
+		roster, err := membership.LoadRoster(f.getRosterPath(index))
+		return err == nil && len(roster.EpochCertificates) > 0
 	})
 }
 

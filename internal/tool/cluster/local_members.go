@@ -39,7 +39,7 @@ func findLocalMembers(directory string) (*localMembers, error) {
 	}
 	// LoadRoster has validated the changes.
 	members, _ := local.roster.ListMembers()
-	settled, _ := local.roster.Genesis.Apply(local.roster.Changes[:local.roster.GetSettledChangeCount()])
+	settled, _ := local.roster.Genesis.Apply(local.roster.Changes[:local.roster.GetCompletedChangeCount()])
 	for index, member := range members {
 		replicaDirectory := ReplicaDirectory(directory, index)
 		_, keyErr := os.Stat(filepath.Join(replicaDirectory, membership.KeyFileName))
