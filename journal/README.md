@@ -2,7 +2,7 @@
 
 Each file here records one design decision: the problem, every option that was tried with its numbers, and the reason for the choice.
 Figures are those of the commit that was measured; [docs/](../docs) has the current ones. [bugs/](bugs) has one report for each bug, named after its symptom, and [prototypes/](prototypes) the patches that some entries measured.
-A title in *italics* is of a design that a later one has replaced.
+An independent test is one by a model that did not write the code. A title in *italics* is of a design that a later one has replaced.
 
 ## Proofs and queries
 
@@ -66,6 +66,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [The cost of a write](write-path.md)
 - [Overlapping execution, disk reads and hashing](block-pipeline.md)
 - [Bounding the work of a block](work-limit.md)
+- [Deletions above the work limit](large-deletions.md)
 - [Pacing the steps of jobs](job-pacing.md)
 - [Every error of execution and commit](execution-errors.md)
 - [Changing the execution rules of a running cluster](rules-versions.md)
@@ -125,6 +126,7 @@ A title in *italics* is of a design that a later one has replaced.
 - [Tuning the whole replica](performance.md)
 - [Signed requests: backups, profiles and the leases of admins](admin-requests.md)
 - [Clients behind a load balancer](trusted-proxies.md)
+- [What was checked of the deployment files](deployment-files.md)
 - [HTTP/2 and acknowledged uploads on the server](http2-server.md)
 - [One admission for the work of clients](admission.md)
 
