@@ -8,7 +8,7 @@
 
 **Fix.** Under rules version 5, the blocked step starts a rebuild of those pins, and the next step deletes the document while writes maintain none. [large-deletions.md](../large-deletions.md) has the options.
 
-**Cost.** That collection has no pins for two scans, so its proofs are larger. The document's copies stay in the entries until the first scan ends.
+**Cost.** That collection has no pins for two scans, so its proofs are larger. The document's copies stay in the entries until the first scan ends, and so do those of any takedown meanwhile: an independent test found 1,200 copies of each in a backup from that time, and none in an answer, in an archive's snapshot or after the purge.
 
 **Open.** No rebuild starts if the schema exceeds the bound even without those pins. A single `delete` or `takedown` above the limit is still `too_expensive`.
 
