@@ -105,9 +105,15 @@ func (r *Replica) SubmitWrites(encoded [][]byte, callDeadline time.Time, admissi
 		return nil, nil, refuseAsOverloaded()
 	}
 	r.shed.remove(keys)
+	hasSpentCredit := r.gate.IsLimiting(time.Now())
 	submitted := &writeSubmission{pending: admitted, shed: &r.shed}
 	root, err := r.forwardUntilFinished(submitted, submitTimeout, callDeadline, onForward)
 	r.gate.AddResults(time.Now(), submitted.decided)
+	if err == nil && hasSpentCredit && !callDeadline.IsZero() && time.Now().After(callDeadline) {
+		// The leader has dropped the writes that are neither decided nor refused. Without their credit, calls with short timeouts would keep the gate closed.
+		dropped, _ := submitted.getContent()
+		r.gate.AddResults(time.Now(), dropped.Writes)
+	}
 	if err == nil && submitted.refusedCount > 0 && submitted.refusedCount == len(encoded) {
 		err = refuseAsOverloaded()
 	}

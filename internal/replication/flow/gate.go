@@ -177,7 +177,7 @@ func (g *Gate) checkLimits(now time.Time, writes [][]byte) bool {
 	return isAdmitted
 }
 
-// AddResults records that encoded writes which the Gate admitted have been executed.
+// AddResults records that encoded writes which the Gate admitted have been executed, or dropped as late.
 func (g *Gate) AddResults(now time.Time, writes [][]byte) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
