@@ -16,3 +16,6 @@ Keeping a second manifest with its segments was rejected: it changes the store's
 **Test.** `TestUncertifiedRootIsCheckpointedOnlyBelowAStoredCertificate` in internal/replica.
 
 **Cost.** A purge does not finish while there is no quorum.
+
+**A certificate beyond the log.** A later lead was that such a voter halts a restart with `--lost-voters`, since it signs nothing below its highest certificate. It does not, because it gets that block from
+another survivor: `TestUncertifiedCheckpointWithACertificateBeyondTheLogRestartsBesideALostVoter` in tests/operations. The case in which every survivor has lost the certified block was not run.
