@@ -40,5 +40,5 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 | Area | Lead |
 |---|---|
 | Store | With the schema of 39b53940 and under 600 MiB, three workloads read 12 to 16% more than that release |
-| Flow control | A write that the leader drops as late returns no credit to its gate, so a flood of calls with tiny timeouts may keep a gate nearly closed after an overload; that is reasoned, not run. Beside an import, 2 to 3% of the calls with timeouts of 1.1 to 1.5 s now time out. A Go context's deadline never reaches the leader; only `Options.Timeout` does. `getCallDeadline` ignores the time that a request has spent in admission, so the leader's deadline is later than the call's. The model's cost of a hedge comes from one profile. No test has an uncertified checkpoint whose certificate lies beyond the log, beside `--lost-voters` |
+| Flow control | A Go context's deadline never reaches the leader; only `Options.Timeout` does. The model's cost of a hedge comes from one profile. When one Go client sends three times the capacity from one account, the voters execute at their capacity, but after 9 s few of its calls succeed and many time out, as in 39b53940 |
 | Clients | When a blocked HTTP/2 connection is closed, each of its waiting requests dials, which took about 40 TLS handshakes in a test. A request that a flood holds for 2 s closes all idle connections, which a replica at `max_connections` may not let the client reopen. Reading 20 cached pages in turn saves the index each time. After an outage, a follower restarts at one change a page, and took 10 s to catch up. A rejection by a rule names no field |
