@@ -5,10 +5,12 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/proofjoin/proofjoin/internal/protocol/api"
 	"github.com/proofjoin/proofjoin/internal/protocol/write"
 	"github.com/proofjoin/proofjoin/internal/replica"
 	"github.com/proofjoin/proofjoin/internal/replica/config"
 	"github.com/proofjoin/proofjoin/internal/store"
+	"github.com/proofjoin/proofjoin/internal/verify/changes"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
 )
 
@@ -75,5 +77,33 @@ func TestSmallReadOfAnExpiredRootIsRepeatedAtTheNewest(t *testing.T) {
 			t.Errorf("the read of height %d has error %v, expected %v", height, err, expected)
 		}
 		r.response.releaseBody()
+	}
+}
+
+// The lookups stand for the reads of a page, whose leaves exceed the cache and the largest reservation together.
+func TestReadAboveTheCacheIsTooLargeOnlyForALeaseOrADivisiblePage(t *testing.T) {
+	const keyCount, maxBytes = coldResultCount / 10, 1 << 10
+	s, root := new(server), &replica.Root{Snapshot: openColdStore(t, 1<<20).Latest()}
+	for name, scenario := range map[string]struct {
+		isLease  bool
+		changes  *changes.Request
+		expected api.Code
+	}{
+		"cached root":            {expected: api.Overloaded},
+		"lease":                  {isLease: true, expected: api.TooLarge},
+		"changes without limit":  {changes: &changes.Request{}, expected: api.TooLarge},
+		"two changes":            {changes: &changes.Request{Limit: 2}, expected: api.TooLarge},
+		"one change in a window": {changes: &changes.Request{Limit: 1, Window: 1}, expected: api.TooLarge},
+		"one change":             {changes: &changes.Request{Limit: 1}, expected: api.Overloaded},
+	} {
+		r := newLookupRequest(keyCount)
+		r.read.Root.Lease, r.read.changes = scenario.isLease, scenario.changes
+		_, err := s.appendProof(nil, &exchange{hasLargestReservation: true}, r, root, keyCount, maxBytes)
+		if err == nil || errors.Is(err, errLargeRead) {
+			t.Fatalf("%s: the error is %v, expected the leaves to exceed the limit", name, err)
+		}
+		if refusal := s.toRefusal(err); refusal.Code != scenario.expected {
+			t.Errorf("%s: the refusal is %v, expected %v", name, refusal, scenario.expected)
+		}
 	}
 }

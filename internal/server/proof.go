@@ -49,6 +49,12 @@ type read struct {
 	cost int
 }
 
+// prefersSmallerRequest reports whether the client should answer store.ErrUncached with a smaller request, and not with a retry. A lease
+// bypasses the cache, so its retry fails alike. Every SDK shrinks a page of changes that is too large, down to one change without a window.
+func (r *read) prefersSmallerRequest() bool {
+	return r.Root.Lease || r.changes != nil && (r.changes.Window > 0 || r.changes.Limit != 1)
+}
+
 // exchange holds the memory in which one proof is built. Exchanges are pooled by processor, not kept
 // by connection, so the few in use stay in the processor's cache.
 type exchange struct {
@@ -157,6 +163,9 @@ func (s *server) appendProof(destination []byte, e *exchange, r *request, root *
 	}
 	if errors.Is(err, store.ErrProofTooLarge) || errors.Is(err, store.ErrUncached) && !e.hasLargestReservation || len(destination) > maxBytes {
 		return nil, errLargeRead
+	}
+	if errors.Is(err, store.ErrUncached) && proven.prefersSmallerRequest() {
+		return nil, api.Refusef(api.TooLarge, "%v", err)
 	}
 	return destination, err
 }

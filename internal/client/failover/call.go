@@ -275,9 +275,19 @@ func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Fa
 		c.demoteRefusers(now)
 		return failure
 	case failure.Kind == Refused && (isOver || c.isRefusalFinal()):
-		return failure
+		return cmp.Or(c.findPreferredRefusal(), failure)
 	case isOver:
 		return c.getFinalFailure(now)
+	}
+	return nil
+}
+
+// findPreferredRefusal returns the last refusal by the preferred endpoint, or nil. The others only lack what that endpoint holds.
+func (c *call) findPreferredRefusal() *Failure {
+	for _, failed := range slices.Backward(c.attempts) {
+		if failed.target == c.preferred && failed.hasFailedAs(Refused) {
+			return failed.failure
+		}
 	}
 	return nil
 }

@@ -325,6 +325,21 @@ func TestPreferredEndpointOutweighsTheRefusalsOfOthers(t *testing.T) {
 	})
 }
 
+func TestFinalRefusalIsThatOfThePreferredEndpoint(t *testing.T) {
+	t.Parallel()
+	for _, replicaCount := range []int{2, 3, 4, 7, 20} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, replicaCount, replicaCount)
+			replicas.setFault(replicaCount, refuse(api.NotRetained))
+			replicas.faults["r1"] = refuse(api.TooLarge)
+			err := call(t.Context(), pool, "http://r1")
+			if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.TooLarge {
+				t.Errorf("error is %v with %d replicas, expected the preferred endpoint's %v", err, replicaCount, api.TooLarge)
+			}
+		})
+	}
+}
+
 // One URL leads to a lying and an honest replica, by connection or by the hash of the route.
 func TestLiarBehindALoadBalancerIsLeft(t *testing.T) {
 	type connectionKey struct{}

@@ -167,6 +167,12 @@ function createMockPool(behaviors: Behavior[], requestBytes = 0) {
   return { pool, call };
 }
 
+test("the final refusal of a call is that of its preferred endpoint", async () => {
+  const refuseAsNotRetained = refuseWith(5, 410);
+  const { call } = createMockPool([refuseAsNotRetained, refuseWith(2, 413), refuseAsNotRetained, refuseAsNotRetained]);
+  await assert.rejects(call(60_000, "http://1.invalid"), { code: "invalid_request" });
+});
+
 const ADDED_ENDPOINT = "http://99.invalid";
 const TRUE_GENESIS_LIST = Uint8Array.of(1, 1, "http://0.invalid".length, ...Buffer.from("http://0.invalid"));
 const EMPTY_GENESIS_LIST = Uint8Array.of(1, 0);

@@ -30,6 +30,8 @@ export class Call<T> {
   readonly start = performance.now();
   private readonly maxAttempts: number;
   private readonly preferred: Endpoint | undefined;
+  /** The last refusal by `preferred`. The other endpoints only lack what that one holds. */
+  private preferredRefusal: ProofjoinError | undefined;
   private attempts: Attempt[] = [];
   /** An upload has no `verify`. */
   private readonly replies: { attempt: Attempt; reply: Uint8Array | ProofjoinError; verify: Verifier<T> | undefined }[] = [];
@@ -414,7 +416,8 @@ export class Call<T> {
     const fallsBack = kind === "refused" && refusals.length > 1 && this.request.hasFallback && error.code === "invalid_request";
     // Other endpoints judge the smaller request.
     if (fallsBack) for (const { target } of refusals) target.demote();
-    if (fallsBack || (kind === "refused" && (isOver || this.isRefusalFinal(refusals)))) throw error;
+    if (kind === "refused" && failed.target === this.preferred) this.preferredRefusal = error;
+    if (fallsBack || (kind === "refused" && (isOver || this.isRefusalFinal(refusals)))) throw this.preferredRefusal ?? error;
     if (isOver) throw this.getFinalError(this.worst?.error ?? error, now);
   }
 
