@@ -12,9 +12,9 @@ import (
 
 // Free ports are chosen below the range from which operating systems take those of outgoing
 // connections, so that none is taken while its replica is down. That range starts at 32768 on most
-// Linux hosts, and at 16384 on some.
+// Linux hosts, and at 16384 on some. Browsers and Node.js refuse to fetch from some ports, of which 10080 is the highest.
 const (
-	minFreePort = 10000
+	minFreePort = 10081
 	maxFreePort = 16383
 )
 

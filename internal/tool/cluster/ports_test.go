@@ -39,3 +39,10 @@ func TestEveryFreeRangeOfPortsIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestFreePortsAreAboveThoseThatFetchBlocks(t *testing.T) {
+	const maxBlockedPort = 10080
+	if minFreePort <= maxBlockedPort {
+		t.Errorf("minFreePort is %d, expected more than %d", minFreePort, maxBlockedPort)
+	}
+}
