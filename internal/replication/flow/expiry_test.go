@@ -3,6 +3,7 @@ package flow
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -134,5 +135,17 @@ func TestForecastAfterAStallIsAtMostThatOfAFullWindow(t *testing.T) {
 	window.AddProposal(toTime(time.Minute), 2, minBlockWork, false)
 	if latency := window.GetForecast().getLatency(minBlockWork); latency != 1200*ms {
 		t.Errorf("the latency is %v, expected 1.2s", latency)
+	}
+}
+
+// The full window delays a receipt by about 800 ms, and forecastMargin makes that 1.2 s. Dropping the write would only give its room to the backlog.
+func TestBacklogFailsNoCallWithAShortTimeout(t *testing.T) {
+	d := newQueueDriver()
+	d.forecast = Forecast{testCost, testCost.getWork(windowTime + testInterval), windowTime + testInterval}
+	d.addRequest(listNames("ann/", 4*backlogWriteCount)...)
+	d.addCall(1100*ms, "bob/short")
+	d.addCall(1500*ms, "cy/long")
+	if proposed, _ := d.takeAfter(0, backlogWriteCount); !slices.Contains(proposed, "bob/short") || !slices.Contains(proposed, "cy/long") {
+		t.Errorf("the block has %v, expected bob/short and cy/long", proposed)
 	}
 }

@@ -109,15 +109,3 @@ func TestKnownIssueSmallOverloadWithShortTimeoutsIsNotRefused(t *testing.T) {
 		t.Errorf("the result is %+v, expected every failure to be a timeout while the known issue exists", result)
 	}
 }
-
-// The full window delays a receipt by about 800 ms, and forecastMargin makes that 1.2 s. The backlog then takes the room of the dropped write.
-func TestKnownIssueBacklogFailsCallsWithShortTimeouts(t *testing.T) {
-	d := newQueueDriver()
-	d.forecast = Forecast{testCost, testCost.getWork(windowTime + testInterval), windowTime + testInterval}
-	d.addRequest(listNames("ann/", 4*backlogWriteCount)...)
-	d.addCall(1100*ms, "bob/short")
-	d.addCall(1500*ms, "cy/long")
-	if proposed, _ := d.takeAfter(0, backlogWriteCount); slices.Contains(proposed, "bob/short") || !slices.Contains(proposed, "cy/long") {
-		t.Errorf("the block has %v, expected cy/long and not bob/short while the known issue exists", proposed)
-	}
-}

@@ -453,12 +453,18 @@ func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit Bloc
 	var held heldEntries
 	var allowance work.Units
 	byteCount := 0
+	// A backlog would take the room of an omitted write, so the window would stay full.
+	delaysOnlyBacklogs := !q.isOverloaded && q.sharedWork < min(q.allowance, limit.Work)
 	hasRoom := func() bool {
 		return len(batch.Writes)+len(held.entries) < MaxBlockWriteCount && byteCount < limit.Bytes && allowance < limit.Work && batch.SegmentKind == write.NoSegment
 	}
 	for len(q.byPriority) > 0 && hasRoom() {
 		next := q.byPriority[0]
-		if latency := limit.Forecast.getLatency(min(allowance+q.allowance, limit.Work)); next.isLate(now.Add(latency)) {
+		latency := limit.Forecast.getLatency(min(allowance+q.allowance, limit.Work))
+		if delaysOnlyBacklogs && next.backlogOffset == 0 {
+			latency = 0
+		}
+		if next.isLate(now.Add(latency)) {
 			refusals = q.removeLate(now, next, latency, refusals)
 			continue
 		}
