@@ -97,9 +97,6 @@ type outboxFlush struct {
 	// windowBytes is what the link carried of the last request in a quarter of the timeout. The entries of a request apply all or
 	// none, so the first has only one: the outbox drains over any link that carries its entries singly.
 	windowBytes int
-	// followsFailure means that an earlier Flush has sent the first entry without an outcome. The hedges of a small write may have
-	// filled the uplink, so each request is an upload, whose hedges wait for its transfer.
-	followsFailure bool
 }
 
 // runAttempt sends the first pending entries. It returns nil if the next attempt can get further.
@@ -160,7 +157,7 @@ func (f *outboxFlush) signWindow(ctx context.Context, window []*storage.OutboxEn
 		if _, err := c.chooseExpiry(ctx); err != nil {
 			return nil, nil, err
 		}
-		f.proven, f.followsFailure = c.schema.Load().schema, len(f.head.SentDigests) > 0
+		f.proven = c.schema.Load().schema
 	}
 	var writes [][]write.Operation
 	previous := f.head.Position
@@ -201,7 +198,7 @@ func (f *outboxFlush) sendRequest(ctx context.Context, request []*submission) {
 	for _, sent := range request {
 		byteCount += len(sent.write.data)
 	}
-	c.sendBatch(ctx, request, f.followsFailure || byteCount > failover.LargeBytes)
+	c.sendBatch(ctx, request, byteCount > failover.LargeBytes)
 	// A replica allows a request as long as DefaultTimeout to arrive, whatever the call's timeout.
 	f.windowBytes = int(min(float64(byteCount)*float64(min(c.options.Timeout, DefaultTimeout)/4)/float64(time.Since(start)), outboxWindowBytes))
 }

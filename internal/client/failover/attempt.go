@@ -32,7 +32,7 @@ func (a *attempt) hasFailedAs(kind Kind) bool { return a.failure != nil && a.fai
 
 func (a *attempt) isStale() bool { return a.hasFailedAs(Behind) || a.hasFailedAs(Outdated) }
 
-func (a *attempt) isLarge() bool { return a.isUpload || a.requestBytes > LargeBytes }
+func (a *attempt) isLarge() bool { return a.requestBytes > LargeBytes }
 
 func (a *attempt) getUploadTime() time.Duration {
 	if !a.isLarge() {
