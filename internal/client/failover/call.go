@@ -282,14 +282,21 @@ func (c *call) handleFailure(failed *attempt, failure *Failure, now instant) *Fa
 	return nil
 }
 
-// findPreferredRefusal returns the last refusal by the preferred endpoint, or nil. The others only lack what that endpoint holds.
-func (c *call) findPreferredRefusal() *Failure {
-	for _, failed := range slices.Backward(c.attempts) {
-		if failed.target == c.preferred && failed.hasFailedAs(Refused) {
+// findPreferredRefusal returns the last refusal by the preferred endpoint, or nil. A refusal as too large by any endpoint
+// has precedence, because that endpoint may hold the lease too, and answer a smaller request.
+func (c *call) findPreferredRefusal() (preferredRefusal *Failure) {
+	for _, failed := range c.attempts {
+		if c.preferred == nil || !failed.hasFailedAs(Refused) {
+			continue
+		}
+		if refusal, isRefusal := errors.AsType[*api.Refusal](failed.failure); isRefusal && refusal.Code == api.TooLarge {
 			return failed.failure
 		}
+		if failed.target == c.preferred {
+			preferredRefusal = failed.failure
+		}
 	}
-	return nil
+	return preferredRefusal
 }
 
 // getFinalFailure returns the error of a call that has no further attempt.

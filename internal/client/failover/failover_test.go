@@ -340,6 +340,33 @@ func TestFinalRefusalIsThatOfThePreferredEndpoint(t *testing.T) {
 	}
 }
 
+func TestRefusalAsTooLargeOutweighsAPreferredEndpointThatHasLostTheHeight(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		replicas, pool := newFleet(t, 4, 4)
+		replicas.setFault(4, refuse(api.TooLarge))
+		replicas.faults["r1"] = refuse(api.NotRetained)
+		err := call(t.Context(), pool, "http://r1")
+		if refusal, isRefusal := errors.AsType[*api.Refusal](err); !isRefusal || refusal.Code != api.TooLarge {
+			t.Errorf("error is %v, expected %v", err, api.TooLarge)
+		}
+	})
+}
+
+func TestFalseRefusalAsTooLargeDoesNotFailACallWithAPreferredEndpoint(t *testing.T) {
+	t.Parallel()
+	for _, liar := range []string{"r0", "r1", "r2", "r3"} {
+		synctest.Test(t, func(t *testing.T) {
+			replicas, pool := newFleet(t, 4, 4)
+			replicas.faults["r1"] = refuse(api.NotRetained)
+			replicas.faults[liar] = refuse(api.TooLarge)
+			if err := call(t.Context(), pool, "http://r1"); err != nil {
+				t.Errorf("error is %v while %s lies, expected the answer of another endpoint", err, liar)
+			}
+		})
+	}
+}
+
 // One URL leads to a lying and an honest replica, by connection or by the hash of the route.
 func TestLiarBehindALoadBalancerIsLeft(t *testing.T) {
 	type connectionKey struct{}

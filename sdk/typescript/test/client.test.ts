@@ -173,6 +173,14 @@ test("the final refusal of a call is that of its preferred endpoint", async () =
   await assert.rejects(call(60_000, "http://1.invalid"), { code: "invalid_request" });
 });
 
+test("a refusal as too large outweighs a preferred endpoint that has lost the height, but not an answer", async () => {
+  const [refuseAsNotRetained, refuseAsTooLarge] = [refuseWith(5, 410), refuseWith(2, 413)];
+  const refusing = createMockPool([refuseAsTooLarge, refuseAsNotRetained, refuseAsTooLarge, refuseAsTooLarge]);
+  await assert.rejects(refusing.call(60_000, "http://1.invalid"), { code: "invalid_request" });
+  const answering = createMockPool([refuseAsTooLarge, refuseAsNotRetained, answerHonestly, answerHonestly]);
+  assert.equal(await answering.call(60_000, "http://1.invalid"), "http://2.invalid");
+});
+
 const ADDED_ENDPOINT = "http://99.invalid";
 const TRUE_GENESIS_LIST = Uint8Array.of(1, 1, "http://0.invalid".length, ...Buffer.from("http://0.invalid"));
 const EMPTY_GENESIS_LIST = Uint8Array.of(1, 0);

@@ -30,7 +30,7 @@ export class Call<T> {
   readonly start = performance.now();
   private readonly maxAttempts: number;
   private readonly preferred: Endpoint | undefined;
-  /** The last refusal by `preferred`. The other endpoints only lack what that one holds. */
+  /** The last refusal by `preferred`, unless any endpoint has refused the request as invalid, and may answer a smaller one. */
   private preferredRefusal: ProofjoinError | undefined;
   private attempts: Attempt[] = [];
   /** An upload has no `verify`. */
@@ -416,7 +416,8 @@ export class Call<T> {
     const fallsBack = kind === "refused" && refusals.length > 1 && this.request.hasFallback && error.code === "invalid_request";
     // Other endpoints judge the smaller request.
     if (fallsBack) for (const { target } of refusals) target.demote();
-    if (kind === "refused" && failed.target === this.preferred) this.preferredRefusal = error;
+    const isRelevant = this.preferred && (failed.target === this.preferred || error.code === "invalid_request");
+    if (kind === "refused" && isRelevant && this.preferredRefusal?.code !== "invalid_request") this.preferredRefusal = error;
     if (fallsBack || (kind === "refused" && (isOver || this.isRefusalFinal(refusals)))) throw this.preferredRefusal ?? error;
     if (isOver) throw this.getFinalError(this.worst?.error ?? error, now);
   }
