@@ -2,6 +2,7 @@ package proofjoin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -244,7 +245,11 @@ func finishSubmissions(sent []*submission, results []write.Result, height uint64
 			pendingCount++
 		default:
 			isAwaited := current.state.CompareAndSwap(submissionAwaited, submissionAnswered)
-			current.finish(current.write.session.finishWrite(current.write.id, result, height, isAwaited))
+			receipt, err := current.write.session.finishWrite(current.write.id, result, height, isAwaited)
+			if !current.write.hasWaited.Load() && !errors.Is(err, ErrUnknownOutcome) {
+				current.write.session.recordUnawaited(current.write.id)
+			}
+			current.finish(receipt, err)
 		}
 	}
 	if pendingCount > 0 {

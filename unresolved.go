@@ -73,6 +73,10 @@ func hashTarget(operation *write.Operation, isIncrement bool) uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
+// maxUnawaitedCount bounds the records of writes that got their result before any Wait. Each call of a stored session encodes all
+// records, so an app that never waits would otherwise get slower with each write.
+const maxUnawaitedCount = 64
+
 // unresolvedWrites is a set of records, indexed by target. The zero value is empty.
 type unresolvedWrites struct {
 	// first is the one record of a set that has no maps yet. Most sessions have one write at a time.
@@ -82,6 +86,8 @@ type unresolvedWrites struct {
 	byTarget map[uint64][]*writeRecord
 	// sweepCount is the size at which removeExpired next scans the set.
 	sweepCount int
+	// unawaitedIDs holds the last writes of markUnawaited, oldest first. They may have been removed since.
+	unawaitedIDs []WriteID
 }
 
 func (u *unresolvedWrites) add(id WriteID, record *writeRecord) {
@@ -127,6 +133,17 @@ func (u *unresolvedWrites) remove(id WriteID) *writeRecord {
 func (u *unresolvedWrites) addWithoutTargets(id WriteID, record writeRecord) {
 	record.Targets = []uint64{}
 	u.add(id, &record)
+}
+
+// markUnawaited counts the record of id, if any, toward maxUnawaitedCount, and removes the oldest one beyond that.
+func (u *unresolvedWrites) markUnawaited(id WriteID) {
+	if u.buildIndex(); u.byID[id] == nil {
+		return
+	}
+	if u.unawaitedIDs = append(u.unawaitedIDs, id); len(u.unawaitedIDs) > maxUnawaitedCount {
+		u.remove(u.unawaitedIDs[0])
+		u.unawaitedIDs = u.unawaitedIDs[1:]
+	}
 }
 
 // removeExpired drops, in amortized constant time, records that expired by timestamp.

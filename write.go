@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/client/failover"
@@ -203,6 +204,8 @@ type PendingWrite struct {
 	session *Session
 	id      WriteID
 	data    []byte
+	// hasWaited means that Wait has been called.
+	hasWaited atomic.Bool
 	// mutex guards submission, which is nil once Wait has reported that it ended without a result.
 	mutex      sync.Mutex
 	submission *submission
@@ -214,6 +217,7 @@ func (p *PendingWrite) ID() WriteID { return p.id }
 // Wait returns what Session.Write does. After an *UnknownOutcomeError, another Wait sends the same
 // signed write again, which applies at most once.
 func (p *PendingWrite) Wait(ctx context.Context) (Receipt, error) {
+	p.hasWaited.Store(true)
 	p.mutex.Lock()
 	if p.submission == nil && ctx.Err() != nil {
 		p.mutex.Unlock()
@@ -271,6 +275,13 @@ func (s *Session) recordResult(id WriteID, isDelivered bool) error {
 	return err
 }
 
+// recordUnawaited follows the result of a write that has had no Wait. The next save stores its effect.
+func (s *Session) recordUnawaited(id WriteID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unresolved.markUnawaited(id)
+}
+
 // finishWrite records a result that is not write.Pending and was proven at provenHeight.
 func (s *Session) finishWrite(id WriteID, result write.Result, provenHeight uint64, isDelivered bool) (Receipt, error) {
 	height := provenHeight
@@ -322,6 +333,7 @@ func (s *Session) waitForResult(ctx context.Context, id WriteID, isDelivered boo
 }
 
 // ListUnresolved returns the session's writes whose outcome no call has returned, for Resolve after a restore or a cancellation.
+// Of the writes that got their result before any Wait, it has the last 64.
 func (s *Session) ListUnresolved() []WriteID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

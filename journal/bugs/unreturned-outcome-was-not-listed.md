@@ -9,7 +9,7 @@
 **Fix.** A submission is awaited only while a `Wait` runs, and a failed save restores the record.
 TypeScript dropped an aborted write when its result arrived. It now drops a write only when a call returns its outcome.
 
-**Cost.** The record of a write that is never awaited stays for at least as long as its result is retained. A `Wait` after the result saves the session once more.
+**Cost.** The record of a write that is never awaited stays, [up to 64 of them](unawaited-writes-slowed-a-stored-session.md). A `Wait` after the result saves the session once more.
 Two tests relied on such a record's removal: one now waits for its writes, and the other for two blocks.
 
 **Tests.** `TestAppliedWriteStaysUnresolvedUntilACallReturnsItsOutcome`, and "an aborted write stays unresolved…" in cluster.test.ts.

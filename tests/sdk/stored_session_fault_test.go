@@ -174,6 +174,38 @@ func TestAppliedWriteStaysUnresolvedUntilACallReturnsItsOutcome(t *testing.T) {
 	}
 }
 
+func TestSessionListsOnlyTheLastWritesThatHadNoWait(t *testing.T) {
+	const writeCount, maxUnawaitedCount = 200, 64
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		storage := newMemoryStorage()
+		session := cluster.startApp(storage, proofjoin.Options{})
+		canceled, cancel := context.WithCancel(t.Context())
+		cancel()
+		var pendingWrites []*proofjoin.PendingWrite
+		var expected []proofjoin.WriteID
+		for index := range writeCount {
+			pending, err := session.Submit(t.Context(), cluster.admin, putProfile(fmt.Sprint(index), ""))
+			requireSuccess(t, err)
+			if pendingWrites = append(pendingWrites, pending); index == 0 {
+				_, err = pending.Wait(canceled)
+				requireClass(t, err, proofjoin.ErrUnknownOutcome)
+			}
+			if index == 0 || index >= writeCount-maxUnawaitedCount {
+				expected = append(expected, pending.ID())
+			}
+			time.Sleep(2 * blockInterval)
+		}
+		requireName(t, session, "")
+		if ids := cluster.startApp(storage.clone(), proofjoin.Options{}).ListUnresolved(); !slices.Equal(ids, expected) {
+			t.Errorf("%d writes are unresolved, expected the canceled one and the last %d", len(ids), maxUnawaitedCount)
+		}
+		for _, pending := range pendingWrites {
+			_, err := pending.Wait(t.Context())
+			requireSuccess(t, err)
+		}
+	})
+}
+
 // failingStorage fails each Save while isFailing, after it has stored the data if takesEffect.
 type failingStorage struct {
 	*memoryStorage
