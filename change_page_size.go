@@ -10,6 +10,9 @@ import (
 // plainPageSize is the number of documents in a page without a limit or a window. Each unit of a window has twice as many.
 const plainPageSize = 1024
 
+// plainPageKeyCount is the number of keys of other collections that such a page can have.
+const plainPageKeyCount = 4096
+
 // changePageSizer chooses the size of a follower's next page. It is as large as the link carries in time, so that the rate
 // depends on the bandwidth and not on the round trip, and any link that carries one change advances.
 //
@@ -17,7 +20,7 @@ const plainPageSize = 1024
 // page of size 1 that follows measures the round trip, and the transfers after it keep well within the freshness bound.
 //
 // A limit counts only the changes of the query's collections, so a page of size 1 can have 4,096 keys of others. Once that has
-// failed too, the size of a small page counts the changes of all collections.
+// failed too, the size counts the changes of all collections, until it has grown to that number.
 type changePageSizer struct {
 	// size is a number of documents, and a power of 2.
 	size      int
@@ -40,7 +43,7 @@ func (p *changePageSizer) getLimit(queryLimit int) int {
 
 // getKeyLimit returns how many changes of all collections the next page may cover, or 0 for no limit.
 func (p *changePageSizer) getKeyLimit() int {
-	if !p.countsAllChanges || p.size >= plainPageSize {
+	if !p.countsAllChanges {
 		return 0
 	}
 	return p.size
@@ -63,6 +66,9 @@ func (p *changePageSizer) addPage(window int, hasMore bool, duration, timeout, m
 		p.size = max(p.size/2, minSize)
 	case hasMore && transferTime < budget/8:
 		p.size = min(2*p.size, 2*plainPageSize*changes.MaxWindow)
+	}
+	if p.countsAllChanges && p.size >= plainPageKeyCount {
+		p.size, p.countsAllChanges = plainPageSize, false
 	}
 }
 

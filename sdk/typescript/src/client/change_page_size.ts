@@ -1,5 +1,7 @@
 /** The number of documents in a page without a limit or a window. Each unit of a window has twice as many. */
 export const PLAIN_PAGE_SIZE = 1024;
+/** The number of keys of other collections that such a page can have. */
+const PLAIN_PAGE_KEY_COUNT = 4096;
 const MAX_WINDOW = 8;
 
 /**
@@ -10,7 +12,7 @@ const MAX_WINDOW = 8;
  * page of size 1 that follows measures the round trip, and the transfers after it keep well within the freshness bound.
  *
  * A limit counts only the changes of the query's collections, so a page of size 1 can have 4,096 keys of others. Once that has
- * failed too, the size of a small page counts the changes of all collections.
+ * failed too, the size counts the changes of all collections, until it has grown to that number.
  */
 export class ChangePageSizer {
   private hasFailed = false;
@@ -28,7 +30,7 @@ export class ChangePageSizer {
 
   /** How many changes of all collections the next page may cover, or 0 for no limit. */
   get keyLimit(): number {
-    return this.countsAllChanges && this.size < PLAIN_PAGE_SIZE ? this.size : 0;
+    return this.countsAllChanges ? this.size : 0;
   }
 
   /** Returns the limit of the next page of a query that has `queryLimit`, where 0 is none. */
@@ -47,6 +49,7 @@ export class ChangePageSizer {
     const transferMs = durationMs - this.latencyMs;
     if (transferMs > budgetMs / 4) this.size = Math.max(this.size / 2, minSize);
     else if (hasMore && transferMs < budgetMs / 8) this.size = Math.min(2 * this.size, 2 * PLAIN_PAGE_SIZE * MAX_WINDOW);
+    if (this.countsAllChanges && this.size >= PLAIN_PAGE_KEY_COUNT) [this.size, this.countsAllChanges] = [PLAIN_PAGE_SIZE, false];
   }
 
   /** Returns whether to request a failed page again, because its size may be the cause. */
