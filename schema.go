@@ -24,8 +24,8 @@ type schemaCache struct {
 	height uint64
 	// isSuspect means that the cluster rejected a write that the schema had accepted, so it has probably changed.
 	isSuspect atomic.Bool
-	// isProven is false for the schema of a storage until a proof has had its hash. That of another storage may be newer.
-	isProven atomic.Bool
+	// provenHeight is the greatest at which a proof has had its hash, or 0. The schema of a storage above it may be newer.
+	provenHeight trust.SessionHeight
 }
 
 // isSchemaUsable reports whether the client has a schema by which to encode a write.
@@ -47,9 +47,7 @@ func (c *Client) resolveSchema(proof *trie.Proof, cached *schemaCache, height ui
 			if candidate.isSuspect.Load() {
 				candidate.isSuspect.Store(false)
 			}
-			if !candidate.isProven.Load() {
-				candidate.isProven.Store(true)
-			}
+			candidate.provenHeight.Raise(height)
 			return candidate, nil
 		}
 	}
@@ -64,7 +62,7 @@ func (c *Client) resolveSchema(proof *trie.Proof, cached *schemaCache, height ui
 		}
 	}
 	resolved := &schemaCache{schema: parsed, height: height}
-	resolved.isProven.Store(true)
+	resolved.provenHeight.Raise(height)
 	trust.StoreIfNewer(&c.schema, resolved, func(cache *schemaCache) uint64 { return cache.height })
 	return resolved, nil
 }

@@ -2,6 +2,7 @@ package proofjoin
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -46,6 +47,8 @@ type sessionStorage struct {
 	schemaHash trie.Hash
 	// openedSchema is the one that was stored when the session was opened, or nil.
 	openedSchema *schema.Schema
+	// openedHeight is that of the stored session at that time. It is 0 if and only if openedSchema is nil.
+	openedHeight uint64
 }
 
 // OpenSession continues the session in backend, or starts one there. It sends no request.
@@ -89,14 +92,20 @@ func (s *sessionStorage) loadSchema() error {
 	if err != nil {
 		return storage.NewDamageError(schemaRecordName, err)
 	}
-	s.schemaHash, s.openedSchema = parsed.Hash, parsed
+	data, err := s.Load(sessionRecordName)
+	if err != nil {
+		return err
+	}
+	var saved savedSession
+	_ = json.Unmarshal(data, &saved) // The record may be absent, and SyncShared reports a damaged one.
+	s.schemaHash, s.openedSchema, s.openedHeight = parsed.Hash, parsed, max(saved.Height, 1)
 	s.client.schema.CompareAndSwap(nil, &schemaCache{schema: parsed})
 	return nil
 }
 
-// getSchema returns the client's schema if that is proven or the storage had none, and otherwise the storage's own. It may be nil.
+// getSchema returns the client's schema if that is proven at or above openedHeight, and otherwise the storage's own. It may be nil.
 func (s *sessionStorage) getSchema() *schema.Schema {
-	if cached := s.client.schema.Load(); cached != nil && (cached.isProven.Load() || s.openedSchema == nil) {
+	if cached := s.client.schema.Load(); cached != nil && cached.provenHeight.Load() >= s.openedHeight {
 		return cached.schema
 	}
 	return s.openedSchema

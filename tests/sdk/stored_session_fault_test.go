@@ -253,3 +253,17 @@ func TestStorageKeepsItsSchemaBesideAnOlderOneOfTheSameClient(t *testing.T) {
 		requireName(t, openSessions(older)[0].Cached(time.Hour), "")
 	})
 }
+
+func TestIdleClientKeepsTheNewerSchemaOfAStorage(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		idle, storage := cluster.openClient(proofjoin.Options{}), newMemoryStorage()
+		requireName(t, idle.NewSession(), "")
+		cluster.apply(cluster.declareNotes("", cityField))
+		requireName(t, cluster.startApp(storage, proofjoin.Options{}), "")
+		cluster.disconnect()
+		session, err := idle.OpenSession(storage)
+		requireSuccess(t, err)
+		requireName(t, session.Cached(time.Hour), "")
+		requireName(t, cluster.startApp(storage, proofjoin.Options{}).Cached(time.Hour), "")
+	})
+}
