@@ -11,4 +11,4 @@ Taking it for an app's own storage too deadlocked `TestCloseHidesNoOutcome`, who
 
 **Cost.** It waits for up to two syncs. An app's own storage can still lose that save, as a kill does.
 
-**Test.** `TestCloseWaitsForAChangeInProgress`.
+**Tests.** `TestCloseWaitsForAChangeInProgress`, and `TestSessionChangesAndClosesADirectoryUnderItsLock` in the mobile binding.
