@@ -81,3 +81,9 @@ The test takes 6 minutes of CPU time on four cores, where it took under 2 on one
 | The set-up of the backfill test: 25 s, not 10 | Stays. It is the timeout of the calls that load the data. No promise covers their speed on shared cores, and the assertions are unchanged |
 | The two TypeScript tests of an endless body: 120 s, not 10 | Stays. They check the limit of 64 MiB, and no promise covers the time of that download. With 10 s, 1 of 7 runs failed on busy cores |
 | `TestLoadedPartitionKeepsTheTimeLimits`: 1 miss in 30 seeds | Still eased, and a known issue. [The trace and two attempts](failover-writes.md#the-trace-of-seed-28) |
+
+## The watch test of TypeScript
+
+"the change stream has each change in order, and a watch reads only after a change" failed now and then with 9 queries, where it allowed 8. It counted attempts, and runs after the tests that remove a voter. Traces showed up to 3 repetitions of a new client's
+first query for the later epoch, and refusals by the removed replica: the count was 2 or 3 without those tests (56 runs), and 3 to 6 after them (48 runs). The failed run had no trace.
+It now counts the answered queries after the first result, and allows 7. A watch that read after each of the 15 unrelated writes would still exceed that. One model proposed the change, and another checked it.

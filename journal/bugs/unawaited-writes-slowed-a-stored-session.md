@@ -11,4 +11,4 @@ TypeScript has no write without a waiting call, so it is unchanged.
 
 **Cost.** After a restart, `ListUnresolved` omits the older ones, as 39b53940 omits all.
 
-**Test.** `TestSessionListsOnlyTheLastWritesThatHadNoWait`.
+**Test.** `TestKnownIssueSessionListsOnlyTheLastWritesThatHadNoWait`.

@@ -174,7 +174,8 @@ func TestAppliedWriteStaysUnresolvedUntilACallReturnsItsOutcome(t *testing.T) {
 	}
 }
 
-func TestSessionListsOnlyTheLastWritesThatHadNoWait(t *testing.T) {
+// The bound keeps a stored session fast, and breaks the rule that every write without a returned outcome is listed.
+func TestKnownIssueSessionListsOnlyTheLastWritesThatHadNoWait(t *testing.T) {
 	const writeCount, maxUnawaitedCount = 200, 64
 	simulate(t, func(t *testing.T, cluster *fakeCluster) {
 		storage := newMemoryStorage()

@@ -1311,9 +1311,11 @@ test("the change stream has each change in order, and a watch reads only after a
   const put = (text: string) => putPost({ id: "streamed", owner: "streamer", topic: "stream", text });
   const { height } = await session.write(writer, [putProfile("streamer", "", "")]);
   let queryCount = 0;
-  const countQueries: Fetch = (url, init) => {
-    if (url.includes("/v1/query")) queryCount++;
-    return fetch(url, init);
+  // A removed or busy replica refuses a query, and the client's retry is no further read of the watch.
+  const countQueries: Fetch = async (url, init) => {
+    const response = await fetch(url, init);
+    if (response.ok && url.includes("/v1/query")) queryCount++;
+    return response;
   };
   const controller = new AbortController();
   const pages = openClient()
@@ -1328,6 +1330,8 @@ test("the change stream has each change in order, and a watch reads only after a
     }
   };
   assert.deepEqual(await readTexts(), []);
+  // A new client repeats its first query until it has the current epoch.
+  queryCount = 0;
 
   const [changes, texts] = [readChanges(), readTexts()];
   for (let index = 0; index < 15; index++) await session.write(writer, [likePost("streamer", `unrelated${index}`)]);
@@ -1337,7 +1341,7 @@ test("the change stream has each change in order, and a watch reads only after a
     ["put", "streamed", "second"],
   ]);
   assert.deepEqual(await texts, ["second"]);
-  assert.ok(queryCount <= 8, `the watch sent ${queryCount} queries`);
+  assert.ok(queryCount <= 7, `the watch sent ${queryCount} queries`);
 
   await adminSession.write(admin, [{ kind: "takedown", collection: "posts", fields: { id: "streamed" } }]);
   assert.deepEqual(await readChanges(), [["takedown", "streamed", undefined]]);
