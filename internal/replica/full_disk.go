@@ -74,7 +74,9 @@ func (r *Replica) openStoreWithRoom(ctx context.Context) (*openedStore, error) {
 		startBytes := opened.GetStatistics().DiskBytes
 		if err = opened.ReclaimSpace(ctx); err != nil {
 			r.logger.Error("freeing the state's garbage failed", "error", err)
-		} else if err = r.purgeBeforeReplay(ctx, opened); err != nil {
+		} else if err = r.purgeBeforeReplay(ctx, opened); errors.Is(err, errHasRoom) {
+			r.logger.Info("postponed the purge, because the disk has room again")
+		} else if err != nil {
 			r.logger.Error("purge failed", "error", err)
 		}
 		if err != nil {
@@ -98,6 +100,11 @@ func (r *Replica) openStoreWithRoom(ctx context.Context) (*openedStore, error) {
 		s.failedRoomBytes.Store(opened.MeasureFreeSpace())
 	}
 	return opened, nil
+}
+
+// hasRoomForWrites reports whether the disks of opened and of the log can take writes without further restarts for space.
+func (r *Replica) hasRoomForWrites(opened *store.Store) bool {
+	return !opened.IsNearlyFull() && !isDiskFull(probeSpace(r.paths.Log, minRoomBytes))
 }
 
 // openNode is consensus.Open that lends the log its reserve. It takes back at most half of the free space at once, so that a

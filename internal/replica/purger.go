@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/proofjoin/proofjoin/internal/protocol/atomicfile"
@@ -112,20 +114,32 @@ func (p *pipeline) purgeUpTo(ctx context.Context, root *Root, last purgeRecord) 
 }
 
 // purgeBeforeReplay runs the purge that is due at the checkpoint of opened, which nothing else uses yet. Beside writes that outrun the
-// cleaner, a purge would find no space, or the next restart would end it.
+// cleaner, a purge would find no space, or the next restart would end it. The replica is out of consensus meanwhile, so it leaves the
+// purge to purgeTakedowns as soon as its disks have room. If that interrupts the purge, it returns errHasRoom.
 func (r *Replica) purgeBeforeReplay(ctx context.Context, opened *openedStore) error {
 	position := opened.metadata.Position
 	next := purgeRecord{purgeRecordVersion, position.Height, time.UnixMicro(position.Timestamp)}
 	last, _ := loadPurgeRecord(r.paths.Purged) // purgeTakedowns reports and ignores an unusable record.
-	if last.Height >= next.Height || !r.isPurgeDue(last.Time, next.Time) {
+	if last.Height >= next.Height || !r.isPurgeDue(last.Time, next.Time) || r.hasRoomForWrites(opened.Store) {
 		return nil
 	}
 	scope, err := state.GetPurgeScope(opened.Latest(), last.Height)
 	if err != nil {
 		return err
 	}
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watcher.Go(func() {
+		for sleep(ctx, spacePollInterval) {
+			if r.hasRoomForWrites(opened.Store) {
+				cancel(errHasRoom)
+			}
+		}
+	})
 	if err := r.runPurge(ctx, opened.Store, opened.PurgeExclusively, scope, next.Height); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	return savePurgeRecord(r.paths.Purged, next)
 }

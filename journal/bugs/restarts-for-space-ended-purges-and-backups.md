@@ -18,7 +18,7 @@
 
 **Cost.**
 
-- Once in each `purge_interval`, a restart also takes the time of a purge, which can rewrite most of the state.
+- Once in each `purge_interval`, a restart [on a disk that stays nearly full](restart-for-space-waited-for-a-whole-purge.md) also takes the time of a purge, which can rewrite most of the state.
 - A voter whose log cannot grow stays out of consensus until its backup ends. A sole voter commits nothing meanwhile: backups of 12 s under overwrites gave 8.8 and 14 s without a receipt.
 - With the log on another disk, the writes during a backup are replayed after it. For 82 MiB on 102 MiB, that took about 40 restarts and 25 s without a receipt.
 - The restarts come in series: the longest time without a receipt rose from 3.1 to 7.8 s, at 16 writes/s in place of 11.

@@ -150,3 +150,20 @@ func TestRestartForAFullDiskRunsTheDuePurge(t *testing.T) {
 	}
 	f.putLargeProfiles(0, largeProfilesPerWrite, 1)
 }
+
+// The backup postpones the restart until the disk has room. No running pipeline checks for a purge within this checkpoint interval.
+func TestRestartOnADiskWithRoomDoesNotWaitForThePurge(t *testing.T) {
+	t.Parallel()
+	f, disk := startWithGarbage(t, config.Settings{CheckpointInterval: config.Duration(time.Hour), Memory: config.MinMemory}, false)
+	_, err := f.session.Write(t.Context(), f.key, social.PutProfile("author", "name", "text"))
+	requireNoError(t, err)
+	_, err = f.session.Write(t.Context(), f.key, proofjoin.Takedown("profiles", proofjoin.Fields{"owner": "author"}))
+	requireNoError(t, err)
+	f.startBackup() // That makes a checkpoint with the takedown.
+	f.writeOnFullDisk(disk, "the log cannot grow", 1)
+	disk.empty()
+	if log := f.waitForLog("cleaned the state after a full disk", 1); strings.Contains(log, "purged taken-down documents") {
+		t.Error("the restart has run the purge before its replay, expected none on a disk with room")
+	}
+	f.putLargeProfiles(0, largeProfilesPerWrite, 1)
+}

@@ -51,6 +51,19 @@ func (s *Store) IsShortOfSpace() bool {
 	return s.space.unsavedBytes.Load() > max(s.disk.availableBytes.Load()/3, minUnsavedBytes)
 }
 
+// IsNearlyFull reports whether the disk leaves, beside the live records, less than the garbage that the cleaner allows on a large one
+// and the space that cleaning needs. Garbage counts as free, so the result does not depend on the progress of the cleaner or a purge.
+func (s *Store) IsNearlyFull() bool {
+	var liveBytes, deadBytes int64
+	for _, state := range s.space.describeSegments(s.segments.ListSealed()) {
+		liveBytes += state.getLiveBytes()
+		deadBytes += state.getDeadBytes()
+	}
+	_, workingBytes := s.EstimateReclaim()
+	allowedBytes := max(int64(garbageRatio*float64(liveBytes))*3/2, s.cleaner.getMinGarbageBytes()) // Commits wait at 3/2 of garbageRatio.
+	return s.MeasureFreeSpace() < allowedBytes+workingBytes-deadBytes-s.MeasureRemovedBytes()
+}
+
 // MeasureRemovedBytes returns the size of the files that only old snapshots and views keep on disk. Close frees them.
 func (s *Store) MeasureRemovedBytes() int64 { return s.segments.MeasureAllRemoved() }
 

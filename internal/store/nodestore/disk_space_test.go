@@ -3,11 +3,13 @@ package nodestore
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/proofjoin/proofjoin/internal/store/engine"
 	"github.com/proofjoin/proofjoin/internal/verify/trie"
@@ -167,4 +169,47 @@ func TestViewThatKeepsMoreThanIsFreeStopsNeitherTheCleanerNorAPurge(t *testing.T
 	defer cancel()
 	requireNoError(t, store.Checkpoint(store.Latest(), nil))
 	requireNoError(t, store.Purge(ctx, engine.PurgeScope{Trees: []string{"other"}}))
+}
+
+// Without old snapshots, as in PurgeExclusively, zeroing waits for nothing.
+func TestCanceledPurgeZeroesNoFurtherSegment(t *testing.T) {
+	options := newSmallOptions()
+	options.SegmentBytes = 64 << 10
+	f := newDocumentFixture(t, options, 4000, true)
+	var secrets [][]byte
+	changes := map[int][]byte{}
+	for number := 0; number < 4000; number += 200 { // Their records are in several segments.
+		secrets, changes[number] = append(secrets, f.getDocument(number)), f.drawDocument()
+	}
+	f.save(changes)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, ".zeroing") {
+			cancel()
+		}
+		return nil
+	}))
+	store := reopenStore(t, f.Store, options)
+	store.recycler.firstVersion.Store(store.Latest().version + 1)
+	requireErrorIs(t, store.Purge(ctx, newDocumentScope(secrets...)), context.Canceled)
+	store = reopenStore(t, store, options)
+	requireNoError(t, store.Purge(t.Context(), newDocumentScope(secrets...)))
+	for index, secret := range secrets {
+		if isOnDisk(t, options.FS, secret) {
+			t.Errorf("a segment has secrets[%d] after the second purge, expected none", index)
+		}
+	}
+	checkDisk(t, store)
+}
+
+func TestIsNearlyFullFollowsTheSizeOfTheDisk(t *testing.T) {
+	store, fs := openOnSmallDisk(t, 1<<20)
+	stopWorkers(store)
+	if !store.IsNearlyFull() {
+		t.Error("IsNearlyFull is false with 1 MiB free, expected true")
+	}
+	if fs.totalBytes += 2 << 30; store.IsNearlyFull() {
+		t.Error("IsNearlyFull is true with 2 GiB free, expected false")
+	}
 }

@@ -94,6 +94,9 @@ func (p *purge) run(ctx context.Context, scope engine.PurgeScope) error {
 		}
 	}
 	for _, records := range p.deadRecords {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
 		if err := p.store.zeroRecords(ctx, records, lastVersion); isDamage(err) {
 			p.damage = cmp.Or(p.damage, err)
 		} else if err != nil {
