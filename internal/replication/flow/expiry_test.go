@@ -149,3 +149,14 @@ func TestBacklogFailsNoCallWithAShortTimeout(t *testing.T) {
 		t.Errorf("the block has %v, expected bob/short and cy/long", proposed)
 	}
 }
+
+// Such writes would take the room in which the backlog drains, so the window would stay full, and every later one would be late too.
+func TestWriteThatCannotBeInTimeIsNotProposedBesideABacklog(t *testing.T) {
+	d := newQueueDriver()
+	d.forecast = Forecast{testCost, testCost.getWork(windowTime + testInterval), windowTime + testInterval}
+	d.addRequest(listNames("ann/", 4*backlogWriteCount)...)
+	d.addCall(500*ms, "bob/short")
+	if proposed, _ := d.takeAfter(0, backlogWriteCount); len(proposed) == 0 || slices.Contains(proposed, "bob/short") {
+		t.Errorf("the block has %v, expected only writes of ann", proposed)
+	}
+}

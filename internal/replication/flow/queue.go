@@ -453,7 +453,7 @@ func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit Bloc
 	var held heldEntries
 	var allowance work.Units
 	byteCount := 0
-	// A backlog would take the room of an omitted write, so the window would stay full.
+	// A backlog would take the room of an omitted write, so the window would stay full. The forecast then has no margin.
 	delaysOnlyBacklogs := !q.isOverloaded && q.sharedWork < min(q.allowance, limit.Work)
 	hasRoom := func() bool {
 		return len(batch.Writes)+len(held.entries) < MaxBlockWriteCount && byteCount < limit.Bytes && allowance < limit.Work && batch.SegmentKind == write.NoSegment
@@ -462,7 +462,7 @@ func (q *Queue) takeByPriority(now time.Time, block *unexecutedBlock, limit Bloc
 		next := q.byPriority[0]
 		latency := limit.Forecast.getLatency(min(allowance+q.allowance, limit.Work))
 		if delaysOnlyBacklogs && next.backlogOffset == 0 {
-			latency = 0
+			latency = time.Duration(float64(latency) / forecastMargin)
 		}
 		if next.isLate(now.Add(latency)) {
 			refusals = q.removeLate(now, next, latency, refusals)
