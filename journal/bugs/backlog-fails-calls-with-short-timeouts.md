@@ -30,5 +30,6 @@ It adds a condition to the queue, whose last changes each caused another bug. It
 | Without the forecast | 838 | 816; 819 |
 
 Without only the margin, two runs had 5,052 and 4,963. Beside a lasting backlog, 233 and 237 of 240 calls with 1 s succeeded, and all with 1.2 s.
+The backlog's own client times out as before both fixes. In one scenario it stayed at 40 of 100 successes a second, which was not traced.
 
 **Tests.** `TestBacklogFailsNoCallWithAShortTimeout`, `TestWriteThatCannotBeInTimeIsNotProposedBesideABacklog`.
