@@ -353,6 +353,22 @@ func TestRefusalAsTooLargeOutweighsAPreferredEndpointThatHasLostTheHeight(t *tes
 	})
 }
 
+// A refusal has no proof, so the client cannot tell that liar from the only replica that still holds the lease.
+func TestKnownIssueFalseRefusalAsTooLargeHidesALostHeight(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		for range 50 { // About two calls in three ask the liar.
+			replicas, pool := newFleet(t, 4, 4)
+			replicas.setFault(4, refuse(api.NotRetained))
+			replicas.faults["r2"] = refuse(api.TooLarge)
+			if refusal, isRefusal := errors.AsType[*api.Refusal](call(t.Context(), pool, "http://r1")); isRefusal && refusal.Code == api.TooLarge {
+				return
+			}
+		}
+		t.Errorf("no call failed as %v, expected that in place of %v while the known issue exists", api.TooLarge, api.NotRetained)
+	})
+}
+
 func TestFalseRefusalAsTooLargeDoesNotFailACallWithAPreferredEndpoint(t *testing.T) {
 	t.Parallel()
 	for _, liar := range []string{"r0", "r1", "r2", "r3"} {
