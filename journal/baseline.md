@@ -316,6 +316,77 @@ The two commits alternated on another such guest. Every run had a new copy of th
 
 The new medians are within the old ranges. Each version's slowest run had a contended host. The ranges would hide a loss of a few percent, and one voter does not show a cost of forwarding or voting.
 
+## The baseline on disk, at 035942e2
+
+39b53940 and 035942e2 alternated on an otherwise idle guest (AMD EPYC), with [the method above](#the-baseline-on-disk-with-cheaper-writes) unchanged.
+In the measured windows no read failed (of 50,165 and 74,753 a run), no call timed out and no verification failed. Failures during the warm-ups are not counted.
+
+| Runs 1; 2; 3 | 39b53940 | 035942e2 |
+|---|--:|--:|
+| Wait of the vCPUs for the host, both loads, s | 1.2; 1.1; 1.1 | 1.2; 0.8; 1.0 |
+| **20,000 offered, 20 s after 25 s** | | |
+| Writes/s, with none failed | 20,003; 20,060; 20,191 | 20,080; 20,057; 20,077 |
+| Feeds per server CPU second, at 2,508 feeds/s | 476; 530; 516 | 607; 621; 603 |
+| Cores | 5.27; 4.74; 4.86 | 4.13; 4.04; 4.16 |
+| Read p50, ms | 2.9; 2.5; 2.6 | 2.1; 2.0; 2.1 |
+| Read p99, ms | 14.8; 11.9; 11.6 | 12.2; 9.7; 10.1 |
+| Write p99, ms | 336; 303; 301 | 261; 207; 228 |
+| Reads a write, last interval | 2.44; 2.45; 2.42 | 1.74; 1.75; 1.75 |
+| KB written a write, last interval | 2.6; 2.3; 2.6 | 1.6; 1.5; 1.6 |
+| Proof median, B | 3,775; 3,775; 3,791 | 5,759; 5,727; 5,759 |
+| Proof mean, B | 7,506; 7,595; 7,578 | 10,965; 11,155; 11,079 |
+| Proof p99, B | 52,223; 52,991; 52,479 | 79,871; 80,383; 79,871 |
+| **40,000 offered, 30 s after 225 s** | | |
+| Writes/s | 17,556; 18,984; 16,407 | 26,453; 29,277; 26,611 |
+| Refused writes, of 1,201,122 | 690,826; 632,244; 694,132 | 391,839; 318,540; 389,290 |
+| Feeds per server CPU second, at 2,491 to 2,495 feeds/s | 420; 414; 425 | 360; 353; 359 |
+| Cores | 5.94; 6.02; 5.87 | 6.92; 7.06; 6.94 |
+| Read p50, ms | 4.1; 4.0; 4.3 | 4.3; 4.3; 4.3 |
+| Read p99, ms | 25; 25; 32 | 27; 30; 28 |
+| Write p99, ms | 2,007; 2,081; 1,991 | 2,073; 2,048; 2,048 |
+| Proof median, B | 3,567; 3,599; 3,567 | 5,823; 5,855; 5,823 |
+| Proof mean, B | 7,713; 7,726; 7,782 | 11,395; 11,397; 11,268 |
+| Proof p99, B | 60,671; 60,415; 60,415 | 87,551; 87,551; 87,551 |
+| Million documents at the end, from 40.8 | 45.5; 45.5; 45.3 | 48.2; 48.3; 47.9 |
+
+The intervals of the overload, each for runs 1; 2; 3. The size on disk and the resident memory are missing, because the summary script printed the wrong columns.
+
+| Until, s | Commit | Writes/s | Reads a write | KB written a write |
+|--:|---|--:|--:|--:|
+| 30 | 39b53940 | 17,284; 17,115; 18,074 | 3.33; 3.28; 3.29 | 2.8; 2.8; 2.8 |
+| 60 | 39b53940 | 23,144; 20,310; 20,373 | 2.98; 3.05; 3.02 | 3.0; 3.0; 3.1 |
+| 90 | 39b53940 | 22,109; 18,694; 20,263 | 3.07; 3.11; 3.11 | 3.2; 3.3; 3.2 |
+| 120 | 39b53940 | 20,145; 20,857; 20,197 | 3.19; 3.16; 3.19 | 3.3; 3.4; 3.3 |
+| 150 | 39b53940 | 19,056; 19,977; 18,886 | 3.34; 3.34; 3.42 | 3.6; 3.5; 3.7 |
+| 180 | 39b53940 | 17,975; 19,110; 18,582 | 3.60; 3.54; 3.56 | 3.8; 3.8; 3.7 |
+| 210 | 39b53940 | 18,489; 19,071; 16,785 | 3.77; 3.73; 3.78 | 4.1; 3.9; 4.1 |
+| 240 | 39b53940 | 17,722; 18,733; 16,276 | 3.80; 3.80; 3.82 | 4.0; 4.0; 4.1 |
+| 30 | 035942e2 | 32,065; 30,317; 31,357 | 2.15; 2.18; 2.16 | 1.9; 2.0; 1.9 |
+| 60 | 035942e2 | 30,989; 38,292; 33,345 | 1.98; 1.92; 1.96 | 2.2; 2.1; 2.3 |
+| 90 | 035942e2 | 33,435; 33,908; 31,158 | 2.03; 2.04; 2.07 | 2.2; 2.3; 2.3 |
+| 120 | 035942e2 | 35,207; 29,501; 29,072 | 2.16; 2.22; 2.21 | 2.7; 2.6; 2.8 |
+| 150 | 035942e2 | 31,262; 29,373; 28,544 | 2.31; 2.30; 2.32 | 2.8; 2.9; 2.9 |
+| 180 | 035942e2 | 30,233; 27,894; 28,812 | 2.37; 2.45; 2.42 | 2.9; 3.1; 3.0 |
+| 210 | 035942e2 | 28,003; 29,207; 28,728 | 2.51; 2.42; 2.51 | 3.3; 2.9; 2.8 |
+| 240 | 035942e2 | 24,684; 29,310; 26,810 | 2.61; 2.51; 2.54 | 3.2; 3.0; 3.2 |
+
+dee70893 ran on another guest, so only the ratios to 39b53940 are comparable:
+
+| Median / that of 39b53940 | dee70893 | 035942e2 |
+|---|--:|--:|
+| Writes/s, last 30 s of the overload | 28,380 / 15,837 = 1.79; pairs 1.58, 1.84, 1.79 | 26,611 / 17,556 = 1.52; pairs 1.51, 1.54, 1.62 |
+| Writes/s, mean of its eight intervals | 30,972 / 18,548 = 1.67; pairs 1.65, 1.71, 1.71 | 30,735 / 19,233 = 1.60; pairs 1.58, 1.61, 1.59 |
+| Feeds per server CPU second, at 20,000 writes/s | 608 / 540 = 1.13 | 607 / 516 = 1.18 |
+
+- **The capacity just meets its target of 1.5 times that of 39b53940.** Part of that is still the bundled schema.
+- **The ratio is lower than that of dee70893, and a loss of a few percent is neither shown nor excluded.** The new median is 6% lower, and that of the unchanged 39b53940 is 11% higher; over all eight intervals they are 1% lower and 4% higher. The ranges of the last 30 s overlap, the reads a write are the same, and f19689a4 had 1.51. The two commits did not alternate on one guest.
+- **700 feeds per CPU second is still missed.**
+- **The rate is not shown to last.** From the second interval to the eighth it fell by 20 to 23%, and the worst interval took 24,684 writes/s.
+- In every overload, of both versions, the three examples of failures were writes of unknown outcome. The generator counts those as refused, so their number is not known.
+- **The measured runs compared no answer with the reference model.** Sampling adds work to the generator and an audit before the `kill -9`, and the second command does not start from a fresh load.
+  After its third run, 035942e2 repeated the first command once on a new copy with `--samples 5000`, which that run's wait for the host includes. It took 19,957 writes/s with no failed call. None of 5,000 answers was wrong or inconclusive, and none of 5,000 audited writes was lost. That covers neither the overload nor the restart.
+- The changes after 035942e2, among them some to flow control and to the Go SDK, were not measured. One voter does not show a cost of forwarding or voting.
+
 ## Three sizes
 
 Commit 8327606e, on an idle AMD EPYC guest, with 65 B a document. The three loads ran at once. Each size then had two runs of 26 s of warm-up and 20 s, at 2,500 feeds/s and 20,000 writes/s, and each ended with `kill -9`.
