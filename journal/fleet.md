@@ -362,3 +362,11 @@ It cut its feeds to between 500 and 1,300 a second, executed all writes, and sta
 **The empty disk misses the target of 10 s,** though not the promise of 60 s. The copy ran at 276 MB/s with 4.3 to 6.7 cores busy, the tunnel included. Joining and replaying the 11 s of writes that had arrived meanwhile took 2.8 s, at 26,000 to 32,000 writes/s. Nothing was changed for it.
 
 **The isolated generators** failed calls until second 119, one timeout after the heal. The one that I examined had its four cores full from second 110 to 119, while it verified its backlog. The reports do not say when a failed call began.
+
+## The faults at 60 voters, with the leader cut off
+
+**Question.** Execution, flow control and the clients have changed since 39569b67, and that run's partition left the leader among the 31. At the same load, with the leader among the 29, the 31 must elect a leader with every one of their votes while they take
+over the reads of the others. Does a certificate still come within 3 s, do at most 0.1% of the calls fail, and is every answer and acknowledged write right? If not, is the cause the backlog of a voter that the quorum needs?
+
+One machine cannot answer it, and the smallest cluster is that of the previous run, for the same reasons. The run is made once. The replicas are asked for their leader about 30 s before the partition.
+The smaller side is 31 to 59, as before. If the leader has a lower index, it changes sides with replica 31.
