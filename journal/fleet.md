@@ -310,7 +310,7 @@ That rehearsal's first merge named 11 lost writes. It is the false alarm describ
 
 ## Details of the reported runs
 
-The reports `1000-*` are of commit 15f20b05, `60-faults` is of 39569b67, and the others are of 94b19f90. Commit 7988aeee has the earlier `60-faults`, which the sections above describe. [docs/fleet.md](../docs/fleet.md) has their tables.
+The reports `1000-*` are of commit 15f20b05, `60-faults` is of a56a27fd, and the others are of 94b19f90. Commit 7988aeee has the first `60-faults`, which the sections above describe, and b6c787a2 has that of 39569b67. [docs/fleet.md](../docs/fleet.md) has their tables.
 
 - In `1000-faults`: the first new leader lost the leadership as the 300 returned. Nearly all failed writes were refused in the 8 s after that restart.
 - With 60 voters, hosts took 0.8 to 1.1 cores from the average replica, and about 3 from the slowest tenth. Those fall behind, and their feeds move to the others, which then execute fewer writes.
@@ -330,7 +330,7 @@ The rehearsal had the same faults for one of four voters, at 3,300 feeds/s and 3
 
 **Answer.** All three hold, and the run showed no bug.
 
-| | For 39b53940 | Now |
+| | For 39b53940 | 39569b67 |
 |---|--:|--:|
 | Longest time without a certificate | 8.0 s | 1.1 s |
 | Longest time from a proposal to a read | 9.7 s | 1.0 s |
@@ -370,3 +370,52 @@ over the reads of the others. Does a certificate still come within 3 s, do at mo
 
 One machine cannot answer it, and the smallest cluster is that of the previous run, for the same reasons. The run is made once. The replicas are asked for their leader about 30 s before the partition.
 The smaller side is 31 to 59, as before. If the leader has a lower index, it changes sides with replica 31.
+
+**Method.** One run of a56a27fd, for 124 core-hours, after a rehearsal with 4 replicas for 2.5. Replicas 26 to 34 and the leader, 50, lost power, and 30 also its disk. Replica 40 then led, so no replica changed sides. All 60 named it as the leader at second 86.
+Applying the partition took from second 86.3 to 88.7, and healing it from 108.1 to 111.0. The merge had `--isolated-generators 88,89 --isolated-seconds 88,110 --isolation-margin 2`. The generators were the 90 of 100 with the least steal time, which was at most 1%.
+
+The rehearsal also cut off the leader. Its longest gap was 1.3 s, and its connected generator failed no call. Its merge still reported 0.13% failed calls: its partition healed 5 s before the end, and the merge does not exempt the isolated generator's calls that finish after the measurement.
+
+**Answer.** The certificate comes in time, and every answer and write is right. **The limit on failed calls is missed, with 0.28%.** The cause is a needed voter's speed, and not a backlog from before the partition. The run was not repeated.
+
+| | 39569b67, leader among the 31 | a56a27fd, leader among the 29 |
+|---|--:|--:|
+| Cores that the average replica lost to its host | 0.2 | 0.8, from second 60 to 85 |
+| Longest time without a certificate | 1.1 s | 1.3 s |
+| Longest time from a proposal to a read | 1.0 s | 2.5 s |
+| Failed calls, without those of the two generators during their isolation | 0 of 20,159,348 | **57,350 of 20,157,752** |
+| Failed calls, with them | 40,798 | 110,277 |
+| Writes/s from second 90 to 108, of 5,870 offered to the 31 | 6,100 | 4,800 |
+| Serving after the power loss | 3.9 to 4.7 s | 4.5 to 6.8 s |
+| Serving with an empty disk; its copy of 3.0 GB | 13.6 s; 10.8 s | 22.4 s; 17.6 s, with 1.5 cores lost to the host |
+| Answers compared; wrong | 4,950; 0 | 4,950; 0 |
+| Writes read back; lost | 958,233; 0 | 922,944; 0 |
+
+The code, the hosts and the fault all differ, so the two runs neither show nor exclude a regression.
+
+**The election was quick.** The first of the 31 gave up on the old leader at second 88.5, and all followed replica 25 at 88.7. From second 82 to 89, none of them was over 5 blocks behind the log.
+
+**In the partition, 22,931 writes failed.** Replica 15 lost 4 of its 8 cores to its host in every interval that I examined, and its disk took over 4 ms for a read. The median one of the 31 lost 0.3 cores and took 0.9 ms.
+Replica 15 had followed 6,000 writes/s only by shedding three quarters of its reads. As a needed voter it was the last in most seconds, and the window gave the quorum 4,800 to 4,950 writes/s. So the leader's queue grew, and calls failed from second 97.
+
+| Replica 15, seconds | Cores lost | Feeds/s | Writes/s | Share of the time in the commit stage | Blocks behind the log, at the end |
+|---|--:|--:|--:|--:|--:|
+| 60 to 85 | 4.0 | 710 | 6,003 | 0.78 | 3 |
+| 93 to 107 | 4.1 | 574 | 4,932 | 0.66 | 5 |
+| 110 to 115 | 4.0 | 816 | 3,130 | 0.70 | 21 |
+
+**After the heal, 21,798 reads and 12,333 writes of the connected generators failed,** which is more than in the partition. The 29 were over 200 blocks behind, and the first of them served at second 113.8. Until then every certificate needed replica 15, which now fell behind.
+
+| Second | Committed height | Executed by replica 15 | Certified | Median root age of the 31 | Feeds that the 88 generators verified in the next second |
+|--:|--:|--:|--:|--:|--:|
+| 110 | 1502 | 1501 | 1498 | 0.6 s | 145,458 |
+| 111 | 1512 | 1504 | 1503 | 1.0 s | 147,043 |
+| 112 | 1522 | 1510 | 1510 | 1.3 s | 107,072 |
+| 113 | 1531 | 1513 | 1513 | 2.1 s | 803 |
+| 114 | 1539 | 1519 | 1519 | 2.4 s | 89,425 |
+| 115 | 1550 | 1529 | 1544 | 0.5 s | 227,521 |
+
+A root of over 2.25 s [no longer passes by its timestamp](../docs/spec/http.md#freshness), and the replicas refused 127,000 queries as `lagging` in seconds 113 and 114. The waiting reads then arrived together: 87,597 queries were refused as `overloaded` in second 115, and 21,095 reads failed in it.
+
+**The probable cause of that lag is the window; this is inferred, and not traced or reproduced.** `Histogram.GetPace` takes the cost of the fastest quorum of all live voters, including those that are too far behind to sign. Once the 29 report again, replica 15's cost no longer counts, although its signature is still needed.
+The samples agree: in two of those seconds its blocks had 1,170 and 1,320 writes, against 490 in the partition. Counting only the voters that can sign might avoid it. That was not built. [Serving the catch-up](bugs/failures-after-a-partition.md) also costs the 31 CPU time, and the samples do not separate the two causes.

@@ -6,6 +6,6 @@ images=../../docs/images
 
 python3 ../plots/plot.py throughput --output $images/fleet-throughput.svg 60-memory-64.json 1000-writes-5000.json
 python3 ../plots/plot.py timeline --output $images/fleet-60-faults.svg 60-faults.json \
-  --event '15:power loss' --event '30:restart' --event '88:29/31' --event '109:heal'
+  --event '15:power loss' --event '31:restart' --event '88:29/31' --event '110:heal'
 python3 ../plots/plot.py timeline --output $images/fleet-1000-faults.svg 1000-faults.json \
   --event '10:300 killed' --event '22:restart'
