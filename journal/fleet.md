@@ -418,4 +418,5 @@ Replica 15 had followed 6,000 writes/s only by shedding three quarters of its re
 A root of over 2.25 s [no longer passes by its timestamp](../docs/spec/http.md#freshness), and the replicas refused 127,000 queries as `lagging` in seconds 113 and 114. The waiting reads then arrived together: 87,597 queries were refused as `overloaded` in second 115, and 21,095 reads failed in it.
 
 **The probable cause of that lag is the window; this is inferred, and not traced or reproduced.** `Histogram.GetPace` takes the cost of the fastest quorum of all live voters, including those that are too far behind to sign. Once the 29 report again, replica 15's cost no longer counts, although its signature is still needed.
-The samples agree: in two of those seconds its blocks had 1,170 and 1,320 writes, against 490 in the partition. Counting only the voters that can sign might avoid it. That was not built. [Serving the catch-up](bugs/failures-after-a-partition.md) also costs the 31 CPU time, and the samples do not separate the two causes.
+The samples agree: in two of those seconds its blocks had 1,170 and 1,320 writes, against 490 in the partition. Counting only the voters that can sign might avoid it. That was not built: the failures within the partition alone are 0.11%, it would shrink the window after every mass restart too, and only another fleet could check it.
+`TestKnownIssueRecoveringVotersHideTheCostOfANeededVoter` shows the rule. [Serving the catch-up](bugs/failures-after-a-partition.md) also costs the 31 CPU time, and the samples do not separate the two causes.

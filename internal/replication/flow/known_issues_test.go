@@ -109,3 +109,14 @@ func TestKnownIssueSmallOverloadWithShortTimeoutsIsNotRefused(t *testing.T) {
 		t.Errorf("the result is %+v, expected every failure to be a timeout while the known issue exists", result)
 	}
 }
+
+// After a partition has healed, the returning voters report before they can sign. The slow voter is still needed for each certificate.
+func TestKnownIssueRecoveringVotersHideTheCostOfANeededVoter(t *testing.T) {
+	const quorum = 31
+	histogram := Histogram{newReport(testCost, 0): quorum - 1, newReport(2*testCost, 0): 1}
+	neededCost := histogram.GetPace(quorum).QuorumCost
+	histogram[newReport(testCost, 2*recoveringTime)] = 29
+	if cost := histogram.GetPace(quorum).QuorumCost; neededCost < 2*testCost || cost >= neededCost {
+		t.Errorf("QuorumCost is %v in the partition and %v after it, expected at least %v and then less while the known issue exists", neededCost, cost, 2*testCost)
+	}
+}
