@@ -387,6 +387,47 @@ dee70893 ran on another guest, so only the ratios to 39b53940 are comparable:
   After its third run, 035942e2 repeated the first command once on a new copy with `--samples 5000`, which that run's wait for the host includes. It took 19,957 writes/s with no failed call. None of 5,000 answers was wrong or inconclusive, and none of 5,000 audited writes was lost. That covers neither the overload nor the restart.
 - The changes after 035942e2, among them some to flow control and to the Go SDK, were not measured. One voter does not show a cost of forwarding or voting.
 
+### The cost of the fixes from 0afaa1d2 to f4c344f1
+
+The ratios above left a loss open, so these two commits alternated on one otherwise idle guest (AMD EPYC), with the same method and the same bundled schema. 0afaa1d2 is 12 commits after dee70893, and f4c344f1 includes 035942e2.
+In the measured windows no read failed, no call timed out and no verification failed.
+
+| Runs 1; 2; 3 | 0afaa1d2 | f4c344f1 |
+|---|--:|--:|
+| Wait of the vCPUs for the host, both loads, s | 1.3; 0.9; 0.8 | 1.6; 0.7; 0.7 |
+| **20,000 offered, 20 s after 25 s** | | |
+| Writes/s, with none failed | 20,046; 20,077; 20,071 | 20,126; 19,995; 20,055 |
+| Feeds per server CPU second, at 2,508 or 2,509 feeds/s | 584; 575; 599 | 600; 611; 645 |
+| Cores | 4.30; 4.37; 4.19 | 4.18; 4.11; 3.89 |
+| Read p99, ms | 11.1; 10.6; 10.2 | 10.3; 11.1; 9.6 |
+| Write p99, ms | 241; 247; 244 | 244; **373**; 223 |
+| Proof median, B | 5,663; 5,695; 5,695 | 5,727; 5,727; 5,759 |
+| Reads a write, last interval | 1.74; 1.74; 1.72 | 1.75; 1.75; 1.75 |
+| GB on disk, last interval | 10.1; 10.1; 10.1 | 10.0; 10.0; 10.1 |
+| Resident MB of 2,517, last interval | 2,310; 2,302; 2,296 | 2,312; 2,296; 2,291 |
+| **40,000 offered, 30 s after 225 s** | | |
+| Writes/s | 28,624; 25,257; 29,454 | 26,938; 28,007; 29,376 |
+| Writes/s, mean of the eight intervals of 30 s | 30,507; 31,655; 31,877 | 30,384; 32,324; 33,259 |
+| Writes/s, worst interval | 26,498; 26,772; 29,589 | 25,177; 26,950; 29,275 |
+| Refused writes, of 1,201,122 | 331,627; 432,943; 309,275 | 388,072; 352,387; 315,606 |
+| Feeds per server CPU second, at 2,492 feeds/s | 360; 360; 356 | 360; 360; 356 |
+| Cores | 6.92; 6.92; 7.00 | 6.91; 6.93; 7.00 |
+| Read p99, ms | 29; 30; 29 | 28; 28; 27 |
+| Write p99, ms | 2,073; 2,073; 1,991 | 2,261; 2,023; 2,056 |
+| Reads a write, last interval | 2.56; 2.57; 2.49 | 2.56; 2.57; 2.55 |
+| KB written a write, last interval | 3.2; 3.3; 3.0 | 3.1; 3.2; 3.1 |
+| Million documents at the end, from 40.8 | 48.1; 48.3; 48.4 | 48.1; 48.5; 48.8 |
+| GB on disk, last interval | 15.1; 15.2; 15.0 | 14.9; 15.1; 15.0 |
+| Resident MB of 2,517, highest of the intervals | 2,396; 2,397; 2,395 | 2,399; 2,396; 2,399 |
+
+- **No cost is shown** in write capacity, size on disk or memory. The ratio of the medians is 0.98 for the last 30 s (pairs 0.94, 1.11, 1.00) and 1.02 for the eight intervals (pairs 1.00, 1.02, 1.04).
+- **These fixes do not explain the fall from 1.79 to 1.52 times 39b53940**, which would need a loss of 15%. The last 30 s of 0afaa1d2 alone vary by 15% of their median, so variation between runs is the probable cause. Neither 39b53940 nor dee70893 ran here, so this gives no new ratio and does not cover the 12 commits before 0afaa1d2.
+- Three pairs do not exclude a loss of a few percent. Nor do they establish a gain from the 5% more feeds per CPU second at 20,000 writes/s: the ranges almost touch, and the new version always ran second. The cause of its one write p99 of 373 ms is not known.
+- **The rate is not shown to last.** From the second interval to the eighth it fell by 19 to 27%, and that of 0afaa1d2 by 12 to 22%. The new version was higher in every second interval; the ranges of the eighth overlap.
+- In every overload, the three examples of failures were writes of unknown outcome, which count as refused.
+- The measured runs compared no answer with the reference model. After its third run, f4c344f1 repeated the first command on a new copy with `--samples 5000`: at 20,139 writes/s no call failed, none of 5,000 answers was wrong or inconclusive, and none of 5,000 audited writes was lost. That covers neither the overload nor the restart.
+- One voter does not show a cost of forwarding, of voting or of writes through a non-voter.
+
 ## Three sizes
 
 Commit 8327606e, on an idle AMD EPYC guest, with 65 B a document. The three loads ran at once. Each size then had two runs of 26 s of warm-up and 20 s, at 2,500 feeds/s and 20,000 writes/s, and each ended with `kill -9`.
