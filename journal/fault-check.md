@@ -474,4 +474,25 @@ Each replica lost power in turn, and then all did twice, which dropped the unsyn
 |---|---|---|
 | 1b4dc9c, with the page store | Shared | Passed 110 kinds. None of 349,536 calls failed; 2.5 s to a read, 1.9 s without a certificate |
 | 26be9a0 | Shared with other clusters | **Failed**, by delays of up to 4.2 s in 4 of 121 steps. One was [a fault of the relay](bugs/partial-partition-after-replacements.md) |
-| b239fef8, with that fix | Idle | Passed at the first attempt; [the docs](../docs/promises.md#results) have its figures |
+| b239fef8, with that fix | Idle | Passed at the first attempt; the end of the next section has its figures |
+
+### The check after the fixes of 39b53940
+
+[The docs](../docs/promises.md#results) have the figures. The runs are of f4c344f1 and 661fe594, whose product code is the same, on 6 to 18 pinned vCPUs beside other tests. Their arguments are those of the first six rows [above](#the-check-at-1e8f7a7),
+except that the first run has none, and the second has no `--kinds`.
+
+**The run with 12 voters failed, and was not repeated.** In the fault `damage`, 4 KiB of a segment of replica 0 were inverted. That fault also sets `purge_interval` to 2 s, and a purge read the damaged record 20 ms after the replica had reported it.
+It logged `purge failed`, and the check allows no error in that fault. The segment was replaced without a peer, and no client noticed. A failed purge starts again after a minute, but the fault had ended by then, so this run does not show the retry.
+Either the purge should wait for the repair, or the check should expect that error. Neither was changed.
+
+| Earlier runs | Commit | Result |
+|---|---|---|
+| Default | 035942e2 | Passed, with 0 of 375,106 calls failing |
+| 12 voters, with the same seed | 1473ec96 | Passed, with 0 of 209,170 |
+| 70% of the capacity, on 3 vCPUs | b6c787a2 | Passed, with 0 of 115,679 |
+| Write overload, on 3 vCPUs | b6c787a2 | Passed, with 1 of 14,196 |
+
+The 65 scripts that reproduce the bugs of 39b53940 also ran on that code: 63 exit 0 unchanged. Two stop in their set-up, and their adapted copies exit 0 on it and 1 on 39b53940.
+One expected an account's deletion in the request of the entry before it, and the other read a table of the manual by its column.
+
+For 39b53940 itself, the default run had 198,577 answers and 309,538 applied writes, with 0 of 391,828 calls failing, and 1.9 s both to a read and without a certificate.
