@@ -54,4 +54,4 @@ Each comes from reading or from one run, and has no test. Remove a lead when it 
 | Store | A purge that meets repairable damage [fails until its retry](fault-check.md#the-check-after-the-fixes-of-39b53940), which fails the fault check now and then. A purge that always fails is repeated at every restart for space, without a delay. With the schema of 39b53940 and under 600 MiB, three workloads read 12 to 16% more than that release |
 | Flow control | A Go context's deadline never reaches the leader; only `Options.Timeout` does. The model's cost of a hedge comes from one profile. When one Go client sends three times the capacity from one account, the voters execute at their capacity, but after 9 s few of its calls succeed and many time out, as in 39b53940 |
 | Recovery of a client | `faultcheck run --scale 0.005 --seed 45 --replicas 12 --read-rate 50 --write-rate 150 --single-replica-rate 1 --block-interval 200ms --kinds 'member-*,p*,k*'` passed twice, with 0 and with 31 failed calls of about 42,000, where 41 are allowed. In the second run, after both `member-remove-kill-after-*` faults, the client whose clock is 10 s ahead finished most calls about 4 s later than most others, so its oldest timed out. A new epoch resets the clock estimate, so that client needs a nonce exchange, which tries one endpoint every 0.5 to 1 s, dead ones too, and must outlast the start's wait of 5 s. Traced exchanges took up to 9.2 s at 0afaa1d2 and 9.4 s later. That one reached its timeout is inferred |
-| Clients | When a blocked HTTP/2 connection is closed, each of its waiting requests dials, which took about 40 TLS handshakes in a test. A request that a flood holds for 2 s closes all idle connections, which a replica at `max_connections` may not let the client reopen. Reading 20 cached pages in turn saves the index each time. After an outage, a follower restarts at one change a page, and took 10 s to catch up. A rejection by a rule names no field. While a lease's replica always answers `lagging`, `export` pauses for 10 s about every 500 rows. An outbox entry that only the SDK of 39b53940 has sent, and that is then damaged, can still cause a false divergence |
+| Clients | When a blocked HTTP/2 connection is closed, each of its waiting requests dials, which took about 40 TLS handshakes in a test. A request that a flood holds for 2 s closes all idle connections, which a replica at `max_connections` may not let the client reopen. Reading 20 cached pages in turn saves the index each time. After an outage, a follower restarts at one change a page, and took 10 s to catch up. A rejection by a rule names no field. While a lease's replica always answers `lagging`, `export` pauses for 10 s about every 500 rows |

@@ -10,4 +10,4 @@
 
 **Cost.** One more save for each request. The SDK of 39b53940 records no digests, so an entry that only it has sent can still have this effect.
 
-**Test.** `TestEntryThatIsDamagedAfterItsAttemptCausesNoDivergence`.
+**Test.** `TestEntryThatIsDamagedAfterItsAttemptCausesNoDivergence`, and `TestKnownIssueEntryThatIsDamagedAfterAnAttemptOfRelease39b53940Diverges` for the open part.

@@ -341,3 +341,27 @@ func TestKnownIssueHedgesOfAnOutboxEntryFillASlowUplink(t *testing.T) {
 		}
 	})
 }
+
+// That release records no digests, so nothing remains from which to compute the position that its request has left.
+func TestKnownIssueEntryThatIsDamagedAfterAnAttemptOfRelease39b53940Diverges(t *testing.T) {
+	simulate(t, func(t *testing.T, cluster *fakeCluster) {
+		backend := newMemoryStorage()
+		outbox := getOutbox(t, cluster.startApp(backend, proofjoin.Options{}))
+		for _, label := range []string{"a", "b", "c", "d"} {
+			enqueue(t, outbox, label, putProfile(label, label).IfAbsent())
+		}
+		requireClass(t, outbox.Flush(t.Context(), cluster.admin, func(proofjoin.OutboxOutcome) error {
+			cluster.disconnect()
+			cluster.loseWriteResponses()
+			return nil
+		}), proofjoin.ErrUnavailable)
+		cluster.intercept(nil)
+		dropNewHeadFields(t, backend)
+		for name, data := range backend.values {
+			if strings.HasSuffix(name, "-2") {
+				data[len(data)/2] ^= 1
+			}
+		}
+		requireClass(t, outbox.Flush(t.Context(), cluster.admin, nil), proofjoin.ErrOutboxDiverged)
+	})
+}
